@@ -168,4 +168,4 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 ## Bugs
 
 - [What became of each bug](outcomes.md)
-- [Leads that nobody has followed](leads.md)
+- [Leads that nobody has followed](leads.md), and [some that were ruled out](leads-ruled-out.md)

@@ -79,13 +79,6 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 - A restart forgets the warning of an enrolment. Read. See core/src/member.rs, `warning`.
 - After a restore at the config's addresses, a node that restarts may follow moved coordinators that outlived it, if it hears those first. Read. See runtime/src/link/mod.rs.
 
-## Fixes of gateways, at b1cf1bc
-
-Those that don't say otherwise are from reading.
-
-- If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
-- A gateway with an old disk that the coordinators can't tell from a whole one counts as a holder that has handed over. A misdated reading can then take the slot of an acked one that only a third gateway has, if that one's offer comes late. Seed 1065273 showed it while offers were put off and the intake stayed open. See gateway/src/gateway/tenures.rs, `is_at_hand`.
-
 ## The last fixes, at 3f94e7c
 
 All are from reading.
@@ -94,7 +87,6 @@ All are from reading.
 
 ## Devices and clients, at 48a1a33
 
-- Six valid readings were refused as `not_enrolled`, from the window in which their device was reinstated. A site with a gateway was cut off then. Seen once, without a control. A gateway with the old roster would explain it. See gateway/src/misseated.rs, `decide`.
 - Devices that were moved or revoked about 40 times in 90 s went round their former seats, and some still had unsaved readings 70 s later. The backlogs shrank slowly. Seen in 3 of 3 runs, and not watched to the horizon. Each round's detour replaces the last. See gateway/src/misseated.rs, `decide`.
 - A limited feeder drew 142% and 111% for about a second, shortly after its devices had reverted. Each was seen once, at a load of about 175.
 - A row with a mistyped device, between two stray quotation marks, is still passed over. Read. See enrolment/src/lib.rs, `has_swallowed_a_row`.
@@ -105,19 +97,11 @@ Not tried: a real concentrator, the console in a browser, Prometheus, reports, b
 
 ## The core, at 48a1a33
 
-All are from reading.
-
-- Stalled fsyncs on both holders for over 11 minutes may add to `final` windows, as [full disks did](bugs/full-disks-add-to-final-windows.md). Read before that fix. See gateway/src/recount.rs.
-- So may one full disk, if the copy missed those commits and the devices have rebooted. The buffer is written after its owner has handed over. See gateway/src/offers.rs, `early`.
-- A forced removal, or a damaged block, between a count of one log and its sealing may leave `final` windows too high, as [a replaced disk did](bugs/final-counts-readings-of-a-lost-disk.md). Read before that fix. See aggregator/src/chunk.rs, `merge`.
-
 Not tried: two devices with one id, damage under a running gateway, the archive, restores, link delays, and more than 560 devices.
 
 ## Restores and the operator's tools, at 48a1a33
 
 - Just after two gateways had returned late to a restore, 4 windows lacked one of 6 acked readings, and were not `stale`. Seen once. The check allowed no time for publishing. Later runs allowed 1.5 s, and didn't show it.
-- A gateway that got a new disk in the undone time passes for whole once its log is trimmed. If the other holder of its files was away then, and is removed after the restore, no loss may be named. Read. See coordinator/src/history/gateways.rs, `has_gone_on`.
-- A removal that waits to hand on an archived file goes through while its gateway restarts. A bad object would then be the last copy. Read. See coordinator/src/state/redundancy.rs, `check_archived`.
 - With seven coordinators in the backup and three in an outdated config, the other four can be a majority beyond a cut. Read. See coordinator/src/raft/guard.rs, `may_drop_voters`.
 - Blocks in logs of 0.3 have outer medians that are odd by chance. A count of them after the upgrade may take that for readings further out. Read. See core/src/frequency.rs, `places`.
 - With a `readings_bytes` under one period, files expired right after a blackout, and their windows stayed `stale`. Seen once, with a size that only a cluster for drills takes unforced.
@@ -182,4 +166,4 @@ Each was seen once or only read, and has no test.
 
 ## Saved readings, in the third fixes
 
-- Nobody has shown that the simulation's `--maintenance` seeds find the bugs of stops and removals when their fixes are taken out. They can't find that of a late mount, which lay in the real disk's code.
+- After a restore, an old snapshot of a gateway's disk passes for whole if it is later than the backup. If the other holder is then removed, what the two saved after the snapshot may be in no loss. Read. See coordinator/src/catalogue/gateways.rs, `Start::new`.
