@@ -475,6 +475,17 @@ fn nor_do_they_while_the_slowest_links_hide_a_short_stall() {
 }
 
 #[test]
+fn nor_does_a_feeder_that_began_to_lie_before_the_others_stalled_or_mends_meanwhile() {
+    for (seed, (share, devices)) in (0..).zip([(0.25, 2500), (0.49, 5000), (0.49, 25_000)]) {
+        for stalled_ms in [60, 90, 120] {
+            let (bad, stall) =
+                (stuck(share, Who::OneUnstalledFeeder, -400), (1200 - stalled_ms, stalled_ms + 30));
+            assert_unmoved(World { bad, mends_ms: 1200, stall, feeders: 1, ..World::new(seed, devices) });
+        }
+    }
+}
+
+#[test]
 fn liars_that_nudge_a_small_region_do_not_silence_its_quiet_meters() {
     const NOISY: MeterKind = MeterKind { step_mhz: 20.0, noise_mhz: 10.0, ..COARSE };
     for seed in 0..40 {

@@ -128,6 +128,8 @@ pub struct Members {
     /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off, and more while the
     /// votes are too few to prove a millihertz.
     leads: [i32; 2],
+    /// A vote has shown a whole feeder far from the estimate, since the feeders were judged. The votes may be calm all the same.
+    pub has_stray_feeder: bool,
     /// When a vote last came that was not bound to.
     pub unbound_us: u64,
     pub dropped: u64,
@@ -197,6 +199,7 @@ impl Members {
         let feeder = &mut self.feeders[usize::from(row.feeder)];
         row.record.note(mhz, row.mhz, self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
+        self.has_stray_feeder |= feeder.record.strays();
         feeder.heard_us = vote.arrived.0;
         row.follow(delay_us);
         (row.rank, row.sampled_us) = (vote.rank, sampled_us);

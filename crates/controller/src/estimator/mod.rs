@@ -224,8 +224,10 @@ impl Estimator {
         if std::mem::take(&mut self.has_news[0]) {
             self.take_polls(Voters::Latest, now_us);
         }
-        if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
+        if is_due(poll_us) && (self.has_news[1] || self.members.has_stray_feeder) {
             self.members.judge_feeders(now_us);
+        }
+        if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
             self.take_polls(Voters::All(POLL_VOTES), now_us);
         }
         if is_due(POLLS_TO_A_CENSUS * poll_us) {

@@ -1,6 +1,6 @@
 //! How a member, and a feeder, have voted so far.
 
-use super::NEAR_MHZ;
+use super::{HEARD_US, NEAR_MHZ};
 
 /// A member looks frozen once its own past gives its repeats less than this chance. So of honest meters, however
 /// they are made, at most this share does.
@@ -98,6 +98,8 @@ pub struct FeederRecord {
     pub(super) far_votes: u32,
     pub(super) far_since_us: u64,
     pub(super) is_dissenter: bool,
+    /// When the last vote arrived that found it a dissenter.
+    dissented_us: u64,
     pub(super) mhz: u16,
     pub(super) repeats: u32,
 }
@@ -109,7 +111,14 @@ impl FeederRecord {
             self.far_since_us = arrived_us;
         }
         self.far_votes = if member.far_votes > 0 { self.far_votes.saturating_add(1) } else { 0 };
+        self.dissented_us = if self.is_dissenter { arrived_us } else { self.dissented_us };
         self.is_dissenter &= self.far_votes > 0;
         (self.repeats, self.mhz) = (if mhz == self.mhz { self.repeats.saturating_add(1) } else { 0 }, mhz);
+    }
+
+    /// Whether a sample is part of its dissent. That it has come to agree since makes the sample no truer.
+    #[inline]
+    pub(super) fn dissents_in(&self, sampled_us: u64) -> bool {
+        self.is_dissenter || self.dissented_us.wrapping_sub(sampled_us) <= HEARD_US
     }
 }

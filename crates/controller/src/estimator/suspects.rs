@@ -1,7 +1,7 @@
 //! Members that have no say in a poll, so that they hold no step back. The census counts them all the same.
 
 use super::members::{Feeder, Member, Members};
-use super::record::Suspects;
+use super::record::{FeederRecord, Suspects};
 use super::{MANY_MEMBERS, NEAR_MHZ};
 
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
@@ -20,7 +20,7 @@ impl Member {
         let is_frozen = || {
             own.looks_frozen || (feeder.repeats >= FEEDER_VOTES && self.mhz == feeder.mhz && own.is_noisy())
         };
-        (is_far && (own.is_dissenter || feeder.is_dissenter))
+        (is_far && (own.is_dissenter || feeder.dissents_in(self.sampled_us)))
             || (suspects != Suspects::Dissenters && is_frozen())
             || (suspects == Suspects::AndBehind && own.is_behind)
     }
@@ -28,6 +28,14 @@ impl Member {
     /// Whether it would have repeated its feeder's frozen value, had it not been resting.
     pub fn rests_frozen(&self, feeder: &Feeder, suspects: Suspects) -> bool {
         suspects != Suspects::Dissenters && feeder.record.repeats >= FEEDER_VOTES && self.record.is_noisy()
+    }
+}
+
+impl FeederRecord {
+    /// Whether it is far from the estimate as a whole, and no dissenter yet.
+    #[inline]
+    pub(super) fn strays(&self) -> bool {
+        self.far_votes >= FEEDER_VOTES && !self.is_dissenter
     }
 }
 
@@ -62,14 +70,14 @@ impl Members {
 
     /// Names the feeders that dissent, if those that agree have most of the members that run.
     pub fn judge_feeders(&mut self, now_us: u64) {
+        self.has_stray_feeder = false;
         let lead = self
             .feeders
             .iter()
             .map(|it| i64::from(it.running) * if it.record.far_votes == 0 { 1 } else { -1 });
         if lead.sum::<i64>() > 0 {
             for it in self.feeders.iter_mut().map(|feeder| &mut feeder.record) {
-                it.is_dissenter |=
-                    it.far_votes >= FEEDER_VOTES && now_us >= it.far_since_us + FEEDER_DISSENT_US;
+                it.is_dissenter |= it.strays() && now_us >= it.far_since_us + FEEDER_DISSENT_US;
             }
         }
     }

@@ -36,6 +36,8 @@ pub enum Who {
     Mixed,
     /// One huge feeder, all on fibre.
     OneFeeder,
+    /// The same, and [`World::stall`] spares it.
+    OneUnstalledFeeder,
     /// Whole feeders. All others stall for 40 ms five times a second, the first time as the lying begins.
     FeedersWhileOthersStall,
     /// Scattered, and all timing their votes to arrive together, every 50 ms.
@@ -69,6 +71,8 @@ pub struct World {
     /// Steps come up to 200 ms after it.
     pub step_at_ms: u64,
     pub bad: Option<Bad>,
+    /// From this time on they are honest again.
+    pub mends_ms: u64,
     /// If set, all the bad meters are of this make.
     pub bad_make: Option<MeterKind>,
     /// From this time on, exactly this share of the meters that are not bad is off.
@@ -120,6 +124,7 @@ impl World {
             meters: &[(1.0, MeterKind::DEFAULT)],
             step_at_ms: 1500,
             bad: None,
+            mends_ms: u64::MAX,
             bad_make: None,
             off: (0, 0.0),
             dark_feeders: 0,
@@ -156,6 +161,7 @@ impl World {
         let later = |ms: u64| if ms == 0 { 0 } else { ms.saturating_add(self.prelude_ms) };
         let whole = Self {
             bad: self.bad.map(|bad| Bad { from_ms: later(bad.from_ms), ..bad }),
+            mends_ms: later(self.mends_ms),
             off: (later(self.off.0), self.off.1),
             dead_relays: (later(self.dead_relays.0), self.dead_relays.1),
             deaf_relay_ms: later(self.deaf_relay_ms),
@@ -291,19 +297,21 @@ impl World {
         let read = |mhz: &dyn Fn(f64) -> f64| {
             device.meter.read(at.floor() as i64, |ms| 50.0 + mhz(ms as f64 + at.rem_euclid(1.0)) / 1000.0)
         };
-        let is_lying = |bad: &Bad| match stamp_ms.checked_sub(bad.from_ms) {
-            Some(ms) if bad.who == Who::FeedersByTurns && ms / 700 % 2 == 1 => device.is_next_bad,
-            Some(1500..) if bad.who == Who::Redrawn => device.is_next_bad,
-            Some(_) => device.is_bad,
-            None => false,
-        };
+        let is_lying =
+            |bad: &Bad| match stamp_ms.checked_sub(bad.from_ms).filter(|_| stamp_ms < self.mends_ms) {
+                Some(ms) if bad.who == Who::FeedersByTurns && ms / 700 % 2 == 1 => device.is_next_bad,
+                Some(1500..) if bad.who == Who::Redrawn => device.is_next_bad,
+                Some(_) => device.is_bad,
+                None => false,
+            };
         let frequency_mhz = match self.bad.filter(is_lying) {
             Some(bad) if bad.is_frozen => 50_000_u16.wrapping_add_signed(bad.deviation_mhz),
             Some(bad) => read(&|_| bad.deviation_mhz.into()),
             None => read(&truth),
         };
         let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
-        let sent = if stall.contains(&at) { stall.end } else { at };
+        let is_spared = device.is_bad && self.bad.is_some_and(|bad| bad.who == Who::OneUnstalledFeeder);
+        let sent = if stall.contains(&at) && !is_spared { stall.end } else { at };
         let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
         if self.reorder > 0.0 && rng.random_bool(self.reorder) {
             arrives += 15.0;
@@ -352,14 +360,18 @@ impl World {
         let (size, panel) = (self.devices.div_ceil(self.feeders), Panel::of(self.devices));
         for (place, id) in (0..).zip(order) {
             let seat = match who {
-                Some(Who::OneFeeder) if id < in_feeders => Seat { feeder: 0, index: id },
+                Some(Who::OneFeeder | Who::OneUnstalledFeeder) if id < in_feeders => {
+                    Seat { feeder: 0, index: id }
+                }
                 _ if id < in_feeders => Seat { feeder: (id / size) as u16, index: id % size },
                 _ => Seat { feeder: 1000 + (id / size) as u16, index: id % size },
             };
             let (delay_ms, jitter_ms, loss) =
                 match (who.filter(|_| id < in_feeders), rng.random_range(0..100)) {
                     (Some(Who::FastFeeders | Who::Mixed), _) => (0.0, 0.0, 0.0),
-                    (Some(Who::FibreFeeders | Who::OneFeeder), _) | (_, 0..55) => (4.0, 2.0, 0.0005),
+                    (Some(Who::FibreFeeders | Who::OneFeeder | Who::OneUnstalledFeeder), _) | (_, 0..55) => {
+                        (4.0, 2.0, 0.0005)
+                    }
                     (_, 55..90) => (11.0, 6.0, 0.002),
                     _ => (24.0, 16.0, 0.01),
                 };
