@@ -5,15 +5,20 @@ import time
 from harness import Appliance, Deployment, Fleet, Trace, wait_for
 
 from ..case import Stage, Wrong, verdict
-from ..steering import LIMIT_W, limit
+from ..steering import LIMIT_W, batteries, limit
 
 SITE_W = 12_000
 
 
-def site_offline_for(stage: Stage, seconds: int) -> tuple[Deployment, Fleet]:
-    cluster, fleet = stage.started([21], appliances=[Appliance() for _ in range(20)] + [Appliance(SITE_W, 0, 0)])
+def site_offline_for(stage: Stage, seconds: int, short_ticket: bool = False) -> tuple[Deployment, Fleet]:
+    """The site gets a short ticket if it starts only once the feeder has its limit."""
+    site = Appliance(SITE_W, 0, 0)
+    cluster, fleet = stage.started([21], appliances=batteries(20) + ([] if short_ticket else [site]))
     limit(cluster, fleet)
     cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
+    if short_ticket:
+        fleet.appliances[20] = site
+        fleet.switch_on([20])
     fleet.collect(25)
     fleet.switch_off([20])
     time.sleep(seconds)

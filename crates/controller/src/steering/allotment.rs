@@ -7,7 +7,6 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_wire::{Class, FULL_ACTIVATION, Limit};
 
 use super::feeder::{Feeder, UNBOUNDED};
-use super::swing::Swing;
 use super::{Asked, FULL, Steering};
 
 /// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
@@ -48,9 +47,13 @@ impl Steering {
             (free_w(activation), activation.abs())
         };
         // A share of the headroom is asked only of the devices that run.
-        let spared = self.feeders.iter().filter(|it| cap.is_some() && it.is_doubtful);
-        let unseen: Swing = spared.map(|it| it.may_obey - it.obeying).sum();
-        let wanted_w = wanted_w - unseen.at(f32::from(asked.share) / FULL);
+        let unasked_w = |it: &Feeder| {
+            let at = |order| (it.may_obey - it.obeying).at(f32::from(order) / FULL);
+            let is_spared = cap.is_some() && it.is_doubtful;
+            at(asked.share)
+                - if is_spared { 0.0 } else { at(it.told(asked.share, None)) - at(it.told(0, None)) }
+        };
+        let wanted_w = wanted_w - self.feeders.iter().map(unasked_w).sum::<f32>();
         let sign = match (are_opposed, wanted_w) {
             (true, 0.0) => return Allotment::default(),
             (true, _) => wanted_w.signum() as i16,

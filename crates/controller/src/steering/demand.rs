@@ -35,6 +35,10 @@ pub struct Evidence {
     pub power_w: f32,
     pub unheard_w: f32,
     pub claimed: Option<Claimed>,
+    /// The others draw at least the first, as far as that keeps all within the second.
+    pub overlooked_w: Option<[f32; 2]>,
+    /// They draw up to the first less, as far as all would exceed the second.
+    pub doubt_w: Option<[f32; 2]>,
     /// What those with current baselines say that they give.
     pub delivered_w: f32,
     pub obeying: Obeying,
@@ -74,6 +78,13 @@ impl Evidence {
         let unheard_w = self
             .claimed
             .map_or(self.unheard_w, |it| it.demand_w(self.sign, by_word_w + self.unheard_w) - by_word_w);
+        let unheard_w = self
+            .overlooked_w
+            .map_or(unheard_w, |[told_w, all_w]| told_w.min(all_w - by_word_w).max(unheard_w));
+        let unheard_w = unheard_w
+            - self
+                .doubt_w
+                .map_or(0.0, |[most_w, all_w]| (by_word_w + unheard_w - all_w).min(most_w).max(0.0));
         // Nothing shows how far slow devices have got that go unheard, so the others stand in for them after each rise.
         let ([had_w, _], [_, asked_w]) = (self.relief_w(unlike, patient), self.relief_w(unlike, prompt));
         let needed_w = by_word_w + unheard_w - LIMIT_TARGET * limit_w;

@@ -6,6 +6,7 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Learned;
+use nordlicht_core::roster::Roll;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, WINDOW_MS};
 
@@ -70,6 +71,8 @@ struct Newcomers {
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
+    /// Its seats that have an end, once it has had a roster.
+    ended: Option<u32>,
     limit_w: f32,
     /// The devices that were moved or revoked, and whose demand it still has, and what each added to a default limit.
     leaving: u32,
@@ -103,7 +106,9 @@ impl Feeder {
         Self { id, is_watched, ..Self::default() }
     }
 
-    pub fn configure(&mut self, enrolled: u32, limit_w: impl Fn(u32) -> f32) {
+    pub fn configure(&mut self, now: Mono, roll: &Roll, limit_w: impl Fn(u32) -> f32) {
+        let (enrolled, before) = (roll.open(), self.ended.replace(roll.ended()));
+        self.turnout.uncounted.on_departed(now, before.map_or(0, |it| roll.ended().saturating_sub(it)));
         self.leaving = (self.enrolled + self.leaving).saturating_sub(enrolled);
         (self.enrolled, self.limit_w, self.limit_each_w) =
             (enrolled, limit_w(enrolled), limit_w(1) - limit_w(0));
@@ -193,8 +198,10 @@ impl Feeder {
                 sign,
                 limit_w: self.limit_w,
                 power_w: sign * load.power_w as f32,
-                unheard_w: unheard_w[side] + turnout.uncounted.unseen_w(at)[side],
+                unheard_w: unheard_w[side] + turnout.uncounted.unseen.demand_w(at)[side],
                 claimed: turnout.claimed(load, Duration::from_millis(load.age_ms.into())),
+                overlooked_w: turnout.overlooked_w(at, load, side),
+                doubt_w: turnout.doubt_w(at, load, side),
                 delivered_w: sign * (load.quick.delivered_w + load.slow.delivered_w) as f32,
                 obeying,
                 has_joined: at.since(joined) < ROUND,

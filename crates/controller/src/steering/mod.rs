@@ -14,6 +14,7 @@ mod rise;
 mod swing;
 mod turnout;
 mod uncounted;
+mod unseen;
 
 use std::time::Duration;
 
@@ -117,7 +118,7 @@ impl Steering {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
             let mut feeder =
                 known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id, is_watched));
-            feeder.configure(roll.open(), |devices| settings.feeder_limit_w(id, devices) as f32);
+            feeder.configure(now, roll, |devices| settings.feeder_limit_w(id, devices) as f32);
             self.feeders.push(feeder);
         }
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
@@ -176,7 +177,7 @@ impl Steering {
         self.shared = now;
         let is_limited = |id| told.limits.binary_search_by_key(&id, |it| it.feeder).is_ok();
         let learned = self.feeders.iter().filter_map(|it| it.learned(now, is_limited(it.id)));
-        let unseen = self.feeders.iter().filter_map(|it| it.turnout.uncounted.unseen(now, it.id));
+        let unseen = self.feeders.iter().filter_map(|it| it.turnout.uncounted.unseen.told(now, it.id));
         (learned.collect(), unseen.collect())
     }
 

@@ -7,6 +7,7 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::{Load, Silent};
 use nordlicht_wire::{Class, Meter, WINDOW_MS};
 
+use super::SIGNS;
 use super::lasting::Lasting;
 use super::swing::Swing;
 use super::uncounted::Uncounted;
@@ -184,6 +185,31 @@ impl Turnout {
         let [running_w, all_w] = [self.running_unheard(load), self.unheard(load) as f32]
             .map(|unheard| self.strangers_w(load, unheard));
         [draw_w + running_w.max(all_w), feed_w - running_w.min(all_w)]
+    }
+
+    /// Numbers don't show which devices a load lacks, if its gateway has never heard some, or hears as many without a ticket.
+    /// Hellos then do. This is the most that it may lack towards a limit, and the whole demand by the census.
+    pub fn overlooked_w(&self, at: Mono, load: &Load, side: usize) -> Option<[f32; 2]> {
+        let (Self { claims, uncounted, .. }, unheard) = (self, self.unheard(load));
+        let has_strangers = unheard > load.silent.devices.saturating_sub(uncounted.silent);
+        let hears_ticketless = Swing::from(load.idle).size() > 0.0 && claims.unacked_seats > unheard;
+        let is_doubtful =
+            has_strangers || hears_ticketless || uncounted.silent > 0 || uncounted.unseen.has_had_any(at);
+        let silent_w = match has_strangers {
+            true => [load.silent.draw_w, load.silent.feed_w][side] as f32,
+            false => uncounted.silent_w(load.silent)[side],
+        };
+        let [told_w, all_w] =
+            [claims.unacked_baseline_w, claims.baseline_w].map(|it| SIGNS[side] * it as f32);
+        let most_w = [told_w + silent_w, all_w + uncounted.lapsed_w()[side]];
+        (is_doubtful && claims.unacked_seats > 0 && most_w[0] > 0.0)
+            .then_some(most_w.map(|it| it + uncounted.unseen.demand_w(at)[side]))
+    }
+
+    /// The unseen demand that a load or the census may have too, and the whole demand by the census.
+    pub fn doubt_w(&self, at: Mono, load: &Load, side: usize) -> Option<[f32; 2]> {
+        let [twice_w, uncounted_w] = self.uncounted.unseen.doubt_w(at, load, side)?;
+        Some([twice_w, SIGNS[side] * self.claims.baseline_w as f32 + uncounted_w])
     }
 
     /// What those that are taken for stopped last drew, and fed in.

@@ -1,11 +1,13 @@
 //! What keeps a feeder within its limit outlasts its gateway, its loads, its relays and its roster.
 
+use std::ops::Range;
+
 use crate::counting::{LIMIT_W, feeder, pushed, tight};
 use crate::limits::{assert_held, overloaded};
 use crate::model::{BATTERIES, Feeder, Mishap, Region};
 
 /// So many devices draw half of the limit, and are offline for a while. The others draw a quarter.
-fn with_offline(count: u32, seconds: std::ops::Range<f64>) -> Region {
+fn with_offline(count: u32, seconds: Range<f64>) -> Region {
     let feeder = feeder(&[count, 1000 - count], &[(0, Mishap::Offline, seconds)]);
     pushed(Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], first_draws: Some(2.0 / 3.0), ..feeder })
 }
@@ -34,6 +36,72 @@ fn so_do_ones_that_only_relays_had_heard() {
     let region = Region { restarts, holder, ..region };
     assert_held(&region, 25.0..70.0, 0.95, 0.99);
     assert_held(&region, 75.0..95.0, 0.95, 0.99);
+}
+
+#[test]
+fn also_for_a_holder_that_started_after_the_last_load() {
+    let mishaps = [(0, Mishap::Unheard, 0.0..99.0), (0, Mishap::Offline, 10.0..99.0)];
+    let (cut, restarts, holder) = ([25.0..99.0, 25.0..99.0], vec![(60.0, 1)], vec![(65.0, 1)]);
+    assert_held(&Region { cut, restarts, holder, ..two_sites([0.4, 0.2], &mishaps) }, 6.0..80.0, 0.95, 0.99);
+}
+
+/// Two sites have these shares of the limit as demand, and the batteries none. One seat stays empty.
+fn two_sites([first, second]: [f64; 2], mishaps: &[(usize, Mishap, Range<f64>)]) -> Region {
+    let mut feeder = feeder(&[1, 1, 997], mishaps);
+    feeder.own_w = vec![(0, 0.0, first * LIMIT_W), (1, 0.0, second * LIMIT_W)];
+    pushed(feeder)
+}
+
+#[test]
+fn and_whatever_befalls_another_device() {
+    let [gone, away] = [30.0..99.0, 30.0..45.0];
+    let others = [
+        (Mishap::Off, 0.0..30.0),
+        (Mishap::Offline, gone.clone()),
+        (Mishap::Offline, away.clone()),
+        (Mishap::Offline, 5.0..30.0),
+        (Mishap::Ticketless, gone),
+        (Mishap::Ticketless, away),
+    ];
+    for (mishap, seconds) in others {
+        for (second, is_heard_again) in [0.0, 0.3].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let unheard = 0.0..if is_heard_again { 60.0 } else { 99.0 };
+            let mishaps = [
+                (0, Mishap::Unheard, unheard),
+                (0, Mishap::Offline, 10.0..60.0),
+                (1, mishap, seconds.clone()),
+            ];
+            let region = two_sites([0.4, second], &mishaps);
+            // A site that starts is a sudden demand.
+            assert_held(&region, 6.0..30.0, 0.95, 0.99);
+            assert_held(&region, 31.5..70.0, 0.95, 0.99);
+        }
+    }
+}
+
+#[test]
+fn devices_that_only_relays_hear_do_not_hide_an_offline_ones_demand() {
+    for (restarts, holder) in [(vec![], vec![]), (vec![(22.0, 1)], vec![(26.0, 1)])] {
+        for (unheard_s, to) in [5.0, 30.0].into_iter().flat_map(|it| [(it, 0.15), (it, 0.4), (it, 0.0)]) {
+            let mut region = two_sites(
+                [0.5, 0.0],
+                &[(0, Mishap::Offline, 10.0..99.0), (2, Mishap::Unheard, unheard_s..99.0)],
+            );
+            region.feeders[0].own_w.extend([(2, 0.0, 0.1 * LIMIT_W), (2, 35.0, to * LIMIT_W)]);
+            let region = Region { restarts: restarts.clone(), holder: holder.clone(), ..region };
+            assert_held(&region, 38.0..50.0, 0.95, 0.99);
+        }
+    }
+}
+
+#[test]
+fn nor_do_ones_that_only_the_gateway_hears_hide_what_those_tell() {
+    for (ticketless, unheard_s) in [(300, 5.0), (300, 25.0), (100, 25.0), (400, 25.0)] {
+        let mishaps = [(0, Mishap::Ticketless, 8.0..99.0), (1, Mishap::Unheard, unheard_s..99.0)];
+        let own_w = vec![(0, 0.0, 0.2 * LIMIT_W), (1, 0.0, 0.1 * LIMIT_W), (1, 30.0, 1.1 * LIMIT_W)];
+        let feeder = Feeder { own_w, ..feeder(&[ticketless, 300, 700 - ticketless], &mishaps) };
+        assert_held(&tight(vec![feeder]), 32.0..45.0, 0.5, 0.99);
+    }
 }
 
 #[test]

@@ -69,6 +69,18 @@ fn but_not_for_their_part_of_the_droop() {
 }
 
 #[test]
+fn nor_do_they_for_what_a_limit_withholds_from_dead_devices() {
+    for (count, response) in [(1000, 400), (1000, -400), (900, 400), (400, -400)] {
+        let mut region = dispatching(1, count, Mishap::Off, 10.0..99.0);
+        region.feeders[0].demand_w = vec![(0.0, -0.97 * region.limit_w * f64::from(response).signum())];
+        region.feeders[0].noise_w = 0.0;
+        let trace = Region { response: vec![(3.0, response)], dispatch_w: 0.0, ..region }.run(30.0);
+        let miss = trace.miss(15.0..30.0, f64::from(response) * 3.0 * f64::from(3000 - count));
+        assert!(miss < 0.02, "{response} is off by {miss:.2} if {count} are dead");
+    }
+}
+
+#[test]
 fn relief_does_not_reach_the_other_limit_through_devices_that_obey_unheard() {
     for (count, share) in [500, 700, 850, 930].into_iter().flat_map(|it| [(it, 3.0), (it, -3.0)]) {
         let makes = [count, 1000 - count].map(|count| Make { count, up_w: 24e3, down_w: 24e3, ..BATTERIES });

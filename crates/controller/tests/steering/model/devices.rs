@@ -7,7 +7,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_wire::{Claim, Class, Meter, Wait};
 
-use super::run::ticks;
+use super::run::{at, ticks};
 use super::{Feeder, Make, Mishap, TICK_S};
 
 const CUT_OFF: [Mishap; 3] = [Mishap::Offline, Mishap::Off, Mishap::Elsewhere];
@@ -39,6 +39,8 @@ pub struct Group {
     count: f64,
     /// Of the feeder's demand.
     share: f64,
+    /// What they draw on top of that, from each of these seconds on.
+    own_w: Vec<(f64, f64)>,
     mishaps: Vec<(Mishap, Range<f64>)>,
     pub given_w: f64,
     /// Until when they hold a command, its two orders, and the headroom that it has counted.
@@ -84,6 +86,7 @@ impl Group {
                 make,
                 count: part * f64::from(make.count),
                 share: part * share,
+                own_w: feeder.own_w.iter().filter(|it| it.0 == index).map(|it| (it.1, part * it.2)).collect(),
                 mishaps: [&mishaps[..], &[(Mishap::Unheard, unheard)]].concat(),
                 given_w: 0.0,
                 command: Default::default(),
@@ -187,8 +190,8 @@ impl Group {
             down_w: (says * able * make.down_w) as i64,
         };
         let lacks_acks = self.is_unheard(second, 1.0);
-        let word =
-            Word { second, baseline_w: self.share * demand_w * f64::from(is_on), headroom, lacks_acks };
+        let baseline_w = (self.share * demand_w + at(&self.own_w, second)) * f64::from(is_on);
+        let word = Word { second, baseline_w, headroom, lacks_acks };
         if !self.has(&[Mishap::Unheard], second) {
             self.acked_s = second;
         }

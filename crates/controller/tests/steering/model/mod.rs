@@ -113,6 +113,8 @@ pub struct Feeder {
     pub mishaps: Vec<(usize, Mishap, Range<f64>)>,
     /// The part of the demand that the first make has, if that is not by its count.
     pub first_draws: Option<f64>,
+    /// A make's index, and what it draws on top of its part from this second on.
+    pub own_w: Vec<(usize, f64, f64)>,
     /// The time between two reports of a baseline that has hardly moved.
     pub baseline_s: f64,
     /// How long after a change of its headroom that is reported.
@@ -139,6 +141,7 @@ impl Feeder {
             makes: makes.to_vec(),
             mishaps: Vec::new(),
             first_draws: None,
+            own_w: Vec::new(),
             baseline_s: 20.0,
             headroom_late_s: 0.2,
             demand_w: vec![(0.0, 0.0)],

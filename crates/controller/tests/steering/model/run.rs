@@ -43,7 +43,7 @@ struct World<'a> {
     relief_w: f64,
 }
 
-fn at<T: Copy + Default>(steps: &[(f64, T)], second: f64) -> T {
+pub fn at<T: Copy + Default>(steps: &[(f64, T)], second: f64) -> T {
     steps.iter().rfind(|(from, _)| *from <= second).map_or(T::default(), |(_, value)| *value)
 }
 
@@ -203,9 +203,9 @@ impl World<'_> {
             }
             Mail::Told(..) if region.apart.contains(&second) => {}
             Mail::Told(to, told, (learned, unseen)) => {
-                self.controllers[to].on_unseen(now, &unseen);
                 self.controllers[to].on_told(now, time, &told);
                 self.controllers[to].on_learned(now, time, &learned);
+                self.controllers[to].on_unseen(now, &unseen);
             }
             Mail::Command(told, is_armed, counted) => {
                 for (id, groups) in (0..).zip(&mut self.groups) {
