@@ -573,6 +573,7 @@ impl Reception {
             })
         } else {
             self.counters.not_enrolled += 1;
+            self.census.on_stranger(now, &hello);
             if !self.may_answer_stranger(now) {
                 return;
             }

@@ -537,6 +537,20 @@ fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_unt
     assert_eq!(world.run(60_000)[0], (10_000, 10_000));
 }
 
+#[test]
+fn a_revoked_device_that_is_turned_away_counts_until_it_says_that_commands_pass_it_over() {
+    let mut world = World::new(7, &SIZES);
+    world.run(1000);
+    world.end_seats(&[(0, false)]);
+    world.configure();
+    let mut hello = world.devices.remove(0).hello;
+    for (is_joining, counted_w) in [(false, 12_000), (true, 11_000), (false, 11_000)] {
+        (hello.counter, hello.is_joining) = (hello.counter + 2, is_joining);
+        world.relays[1].as_mut().unwrap().on_stranger(world.now, &hello);
+        assert_eq!(world.run(400)[0].1, counted_w);
+    }
+}
+
 /// Its first device has been moved, and has greeted once. The welcome was lost, so it has its old tickets.
 fn after_a_lost_welcome() -> (World, impl FnMut(&mut World, [bool; 2])) {
     let mut world = World::new(7, &SIZES);

@@ -102,7 +102,7 @@ pub struct Census {
     /// Those of all relays.
     feeders_in_all: usize,
     rolls: BTreeMap<RegionId, Rolls>,
-    /// The devices that have a claim on a seat which has ended. Each pushes by that until it is welcomed.
+    /// The devices that have a claim on a seat which has ended. Each pushes by that until it is welcomed or turned away.
     leaving: FxHashMap<DeviceId, Seat>,
     newcomers: Vec<(DeviceId, Seat)>,
     partners: BTreeMap<u16, Partner>,
@@ -216,17 +216,33 @@ impl Census {
         self.newcomers.drain(..)
     }
 
+    /// Takes the genuine hello of a device that is not enrolled. Firmware of 0.5.0 can keep its tickets after a refusal,
+    /// so it counts until it says that a command has passed it over.
+    pub fn on_stranger(&mut self, now: Mono, hello: &Hello) {
+        if hello.is_joining {
+            self.leave(now, hello, None);
+        }
+    }
+
+    /// Ends a device's claim on a former seat, unless that is this one.
+    fn leave(&mut self, now: Mono, hello: &Hello, seat: Option<Seat>) {
+        let Hello { device, boot, counter, missed, .. } = *hello;
+        if let Some(former) = self.leaving.remove(&device).filter(|former| Some(*former) != seat)
+            && let Some(feeder) = self.feeders.get_mut(former.feeder)
+        {
+            self.leaving.extend(feeder.register.has_ticket(former.index).then_some((device, former)));
+            let entry =
+                Entry { seat: former.index, device, hello: (boot, counter), missed, ..Entry::default() };
+            feeder.register.enter(now, entry);
+        }
+    }
+
     /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's, nor for a
     /// claim that is beyond belief, so that device doesn't push. One that `may_rest` gets a long one, unless room is short.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello, may_rest: bool) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
         let entry = Entry { device, hello: (boot, counter), missed, ..Entry::default() };
-        if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
-            && let Some(feeder) = self.feeders.get_mut(former.feeder)
-        {
-            self.leaving.extend(feeder.register.has_ticket(former.index).then_some((device, former)));
-            feeder.register.enter(now, Entry { seat: former.index, ..entry });
-        }
+        self.leave(now, hello, Some(seat));
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
         let (id, most_w) = (feeder.id, feeder.register.most_w());

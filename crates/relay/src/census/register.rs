@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
-//! A device that knows that it has moved has no ticket here, so it needs no claim. A relay with an old roster goes on
+//! A device that knows that it has moved or is revoked has no ticket here, so it needs no claim. A relay with an old roster goes on
 //! hearing it as of that seat, so no later claim undoes its leaving.
 
 use std::cmp::Reverse;
@@ -41,7 +41,7 @@ struct Seat {
     missing: Option<(u32, u32)>,
     /// A device joins again only after a hold has run out. Until this second, a hello that says so is a repeat.
     joined_until_s: u32,
-    /// Either relay has welcomed its device to another seat. `entry` keeps its last claim here.
+    /// Either relay has welcomed its device to another seat, or turned it away. `entry` keeps its last claim here.
     is_left: bool,
     /// Its ticket has run out, and controllers allow for its demand until this second.
     absent_until_s: u32,
