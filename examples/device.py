@@ -427,9 +427,10 @@ class Device:
             return 16, None
         if self.unanswered or self.slow or now - self.applied > 900 * MS:
             return 4, 1
-        if self.told_baseline is None and (self.told_unheard or self.is_unheard()):
-            return 8, 2
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
+        is_large = abs(self.battery.headroom_w()[0]) > 100_000
+        if (self.told_baseline is None and (self.told_unheard or self.is_unheard())) or (is_large and has_news):
+            return 8, 2
         return 16 if self.is_unheard(3) or has_news or any(self.unnamed_relays()) else self.routine, None
 
     def unnamed_relays(self) -> list[bool]:

@@ -31,5 +31,5 @@ def lost_report_hides_outsized_park(stage: Stage) -> Wrong | None:
     fed = Trace(lambda: -fleet.load_w(), 16)
     over_s = fed.seconds_with(lambda watts: watts > LIMIT_W)
     return verdict(
-        over_s < 5, f"the feeder of 140 kW was over for {over_s:.0f} s more, at up to {max(fed.values) / 1e3:.0f} kW"
+        over_s < 1, f"the feeder of 140 kW was over for {over_s:.1f} s more, at up to {max(fed.values) / 1e3:.0f} kW"
     )

@@ -1,12 +1,10 @@
 //! How far one device's word is believed. The roster has no ratings, and a figure in the wrong unit outweighs a whole feeder.
 
-use nordlicht_wire::{FeederId, Values};
+use nordlicht_wire::{Claim, FeederId, Values};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
 
-/// No home has more, so this much is believed on any feeder.
-const ANY_HOME_W: u64 = 100_000;
 /// Stores are sorted by the logarithm of their seconds. The last band has all that last six days or more.
 const BANDS: usize = 20;
 
@@ -16,7 +14,7 @@ const BANDS: usize = 20;
 pub fn most_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u32 {
     let default_w = u64::from(settings.limit_w_per_device) * u64::from(enrolled);
     let across_w = settings.feeder_limit_w(feeder, enrolled).max(default_w).saturating_mul(2);
-    across_w.clamp(ANY_HOME_W, u32::MAX.into()) as u32
+    across_w.clamp(Claim::ANY_HOME_W.into(), u32::MAX.into()) as u32
 }
 
 /// Whether a device is [allowed](allows) only so that it can be curtailed. It may as well have all its figures in a wrong unit.

@@ -81,6 +81,8 @@ impl Claim {
     /// The most that a figure can be on the wire.
     pub const MAX: u32 = (1 << 24) - 1;
     pub const UNLIMITED_WH: u32 = Self::MAX;
+    /// No home has more, so this much is believed on any feeder.
+    pub const ANY_HOME_W: u32 = 100_000;
     const MAX_DELAY_MS: u16 = (1 << 13) - 1;
 
     /// Whether it takes longer to act than a command takes to reach it.

@@ -84,6 +84,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             Need::Urgent
         } else if greeter.owes_baseline(is_unheard)
             || claim.meter != Meter::Quick && is_unheard != greeter.last().was_unheard
+            // A gateway doesn't believe so much power without a report, which may be lost or not yet due.
+            || claim.baseline_w.unsigned_abs() > Claim::ANY_HOME_W && self.has_news()
         {
             Need::Changed
         } else if now.ms_since(self.last_ack) >= LOST_MS

@@ -139,6 +139,17 @@ fn an_unheard_device_tells_its_relays_of_a_change_though_old_readings_are_acked(
 }
 
 #[test]
+fn a_device_that_outgrows_any_home_tells_its_relays_at_once() {
+    for calm in 20..36 {
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        bench.next_hello();
+        greetings(&mut bench, calm, 0, |_| BATTERY.baseline_w);
+        bench.device.set_claim(bench.now, Claim { baseline_w: -300_000, down_w: 300_000, ..BATTERY });
+        assert!(bench.hellos(3, [true; 2]).iter().any(|hellos| *hellos > 0), "after {calm} windows");
+    }
+}
+
+#[test]
 fn a_hello_from_before_it_misses_its_acks_does_not_settle_a_change() {
     let mut bench = Bench::served(SEAT, u8::MAX);
     bench.next_hello();
