@@ -333,7 +333,7 @@ Each plan and drill had two cores of its own, on a busy machine.
 |---|---|
 | The outside check's 33 plans | 30 passed, `long` too. `keys`, `mixed` and `cuts` broke `marks`, as feeders went home after a gateway's return: [stale-outlasts-a-return](bugs/stale-outlasts-a-return.md) |
 | `audit/roll` from 0.5.0, with 100,000 of its devices on six cores | It passed, with a loop p99 of 71.5 ms, and none of 553 orders refused |
-| 121 of the 156 drills | 66 passed, 48 were void, and two found too few cores to start. Five failed: `catching-up-beats`, `crawl`, `relays-direct`, `site-lost-direct`, and `two-feeders`, in which 49% of liars got two commands of 0.1% |
+| 121 of the 156 drills | 66 passed, 48 were void, and two found too few cores to start. Five failed: `catching-up-beats`, `crawl`, `relays-direct`, `site-lost-direct`, and `two-feeders`, in which 49% of liars [got two commands](bugs/stall-leaves-liars-alone.md) |
 
 ## At cd129166
 

@@ -8,4 +8,6 @@
 
 **Cause.** That of [revoked-feeder-doubles-response](revoked-feeder-doubles-response.md): the boost makes up for the dark feeder's tickets. Without a limit, nobody makes up for them.
 
-**Test.** The case of this name, which has two feeders.
+**Fix.** The same.
+
+**Test.** The case of this name, which has two feeders, and was wrong without the fix.

@@ -10,6 +10,6 @@
 
 **Fix:** a load that lacks an outsized device's report no longer stands for its feeder, so the census' demand counts.
 
-**Left:** [the wait for its hello](outsized-park-waits-for-its-hello.md).
+[The wait for its hello](outsized-park-waits-for-its-hello.md) was mended later.
 
 **Tests:** the case `lost-report-hides-outsized-park`, and `a_load_without_an_outsized_devices_report_does_not_stand_for_its_feeder`, which was seen to fail without the fix.

@@ -10,4 +10,8 @@ With two files it stays at 90%.
 **Cause:** `Feeder::leaving` is the fall of the enrolled number, so it is 0 for a replacement. The load drops the revoked devices. When their tickets end, `Uncounted::follow_unseen`
 takes them for offline devices that only relays had heard, and counts their demand for 10 minutes.
 
-**Test:** the case `replaced-devices-curtail-feeder`.
+**Fix:** a controller counts the seats that have ended. For as long as a ticket can live, that many tickets may end without leaving a demand behind.
+
+**Cost:** if the revoked devices were off, as many that only relays had heard can go uncounted in those two minutes.
+
+**Test:** the case of this name, which was wrong without the fix.

@@ -9,4 +9,8 @@ Sold FCR-N is halved too. Both are marked as missed.
 
 **Cause.** A revoked device stays in the census until its ticket ends, so orders are sized as if it obeyed. Only a whole feeder's part is given to others.
 
-**Test.** The case of this name.
+**Fix.** A revoked device leaves the census once its hello says that a command has passed it over. That is its second, about 3 s after it has stopped.
+
+**Wrong guess.** Its refusal alone is no proof. Firmware of 0.5.0 keeps its tickets while a gateway that has missed the revocation goes on acking.
+
+**Tests.** The case of this name, which was seen to fail without the fix, and `a_revoked_device_counts_until_it_says_that_commands_pass_it_over`.

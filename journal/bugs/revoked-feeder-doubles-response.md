@@ -10,4 +10,8 @@ The others then give 46 kW where 23 kW are asked, for 45 s, and too much until 6
 **Cause.** The revoked devices stay in the census until their tickets end, while their feeder's default limit falls to 0. `Steering::allot` sizes what is wanted by `may_obey`, which has them,
 and gives the limited feeder's part to the others as boost. It takes off the share of devices that don't run only where watts are asked.
 
-**Test.** The case of this name.
+**Fix.** What a limit withholds from devices that are not seen to run is not asked of the others.
+
+**Cost.** If those are only mute, the droop falls short by that part.
+
+**Tests.** The case of this name, and `nor_do_they_for_what_a_limit_withholds_from_dead_devices`, which was seen to fail without the fix.

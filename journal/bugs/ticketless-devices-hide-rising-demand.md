@@ -10,4 +10,6 @@ A push errs too: one battery without a ticket hides a site of 5 kW that only rel
 
 **Cause:** `Turnout::unheard` is the census's seats less the load's devices, so each heard device without a ticket cancels an unheard one that has one. `told_or_last_w` then finds nobody running, and drops their word.
 
-**Test:** the case `ticketless-devices-hide-rising-demand`.
+**Fix:** the demand is at least what hellos tell and the devices without a ticket last drew, within the census' total. [mixed-outages-misjudge-demand](mixed-outages-misjudge-demand.md) has the cost, and what is left.
+
+**Tests:** the case of this name, and `nor_do_ones_that_only_the_gateway_hears_hide_what_those_tell`, which was seen to fail without the fix.

@@ -10,4 +10,6 @@ Relief falls short in the same way, at 113 to 121%. 0.5.0 has it too.
 **Cause:** `controller/src/steering/turnout.rs`, `told_or_last_w`, replaces the telling devices' share of the load's silent draw by their word. That share goes by number, and among all silent devices.
 So four small ones take four fifths of the site's draw with them, though `Uncounted` knows what the devices without a ticket draw.
 
-**Test:** the case `unacked-devices-hide-offline-load`.
+**Fix:** the demand is at least what hellos tell and the devices without a ticket last drew, within the census' total. [mixed-outages-misjudge-demand](mixed-outages-misjudge-demand.md) has the cost, and what is left.
+
+**Tests:** the case of this name, and `devices_that_only_relays_hear_do_not_hide_an_offline_ones_demand`, which was seen to fail without the fix.

@@ -9,4 +9,9 @@ A battery that is cut from its relays does the same. So does a second site that 
 
 **Cause:** `controller/src/steering/uncounted.rs`. `on_load` forgets all of `unseen` when a load has one more device without a ticket, whatever that draws. `follow_unseen` takes any new ticket for a returning device's, though returns say which are (`returned_w`).
 
-**Tests:** the cases `unseen-load-erased-by-another` and `unseen-load-erased-by-newcomer`.
+**Fix:** `steering/unseen.rs` lowers that demand only for devices of which relays know that they are back. A return is first taken for that of another device without a ticket.
+Such a doubted part, or all of it once a load has a device too many, counts only as far as the census' total allows.
+
+The new test showed three more ways to lose the site, which are mended too: while its ticket still lived, when another's ended first, and when it came back unheard. [Some are left](mixed-outages-misjudge-demand.md).
+
+**Tests:** the cases `unseen-load-erased-by-another` and `unseen-load-erased-by-newcomer`, and `and_whatever_befalls_another_device`, which was seen to fail without the fix.

@@ -6,6 +6,7 @@ mod inheriting;
 mod limits;
 mod meters;
 mod mishaps;
+mod mixed;
 mod model;
 mod outages;
 mod outsized;

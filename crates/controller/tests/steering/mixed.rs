@@ -1,0 +1,55 @@
+//! Unlike sites on one feeder, each with its own outage: of its link, of its readings or of its hellos.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::counting::{LIMIT_W, feeder, pushed};
+use crate::model::{Feeder, Mishap, Region, TICK_S};
+
+/// Even seeds leave room for a push, and odd ones mostly need relief. One seat stays empty.
+fn region(seed: u64) -> Region {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut sizes = Vec::from_iter((0..4).map(|_| [1, 1, 30, 100][rng.random_range(0..4)]));
+    sizes.push(999 - sizes.iter().sum::<u32>());
+    let (mut mishaps, mut own_w) = (Vec::new(), Vec::new());
+    for make in 0..5 {
+        let (least, most) = [(0.0, 0.18), (0.15, 0.4)][seed as usize % 2];
+        let watts = LIMIT_W * if make == 0 { -0.15 } else { least }..LIMIT_W * most;
+        own_w.push((make, 0.0, rng.random_range(watts.clone())));
+        if make == 4 {
+            own_w.push((make, rng.random_range(10.0..110.0), rng.random_range(watts)));
+        } else if rng.random_bool(0.7) {
+            let mishap =
+                [Mishap::Offline, Mishap::Ticketless, Mishap::Unheard][rng.random_range(0..4).min(2)];
+            let is_unheard = mishap == Mishap::Unheard;
+            let from_s = if is_unheard && rng.random_bool(0.3) { 0.0 } else { rng.random_range(6.0..40.0) };
+            mishaps.push((make, mishap, from_s..from_s + rng.random_range(5.0..90.0)));
+            let then_s = from_s + rng.random_range(5.0..20.0);
+            if is_unheard && rng.random_bool(0.4) {
+                mishaps.push((make, Mishap::Offline, then_s..then_s + rng.random_range(5.0..60.0)));
+            } else if is_unheard {
+                own_w.push((make, then_s, rng.random_range(watts)));
+            }
+        }
+    }
+    pushed(Feeder { own_w, ..feeder(&sizes, &mishaps) })
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_mixed_outages_misjudge_demand() {
+    let is_off = |seed| {
+        let trace = region(seed).run(80.0);
+        let lasts = |is: fn(f64) -> bool| {
+            trace.within(6.0..80.0).filter(|it| is(it.loads[0])).count() as f64 * TICK_S > 4.0
+        };
+        [lasts(|load| load > 1.03), lasts(|load| load < 0.85)]
+    };
+    let all = Vec::from_iter((5000..5200).map(is_off));
+    let [over, under] = [0, 1].map(|side| all.iter().filter(|it| it[side]).count());
+    assert!(over <= 12 && under <= 30, "it has got worse: {over} and {under}");
+    assert!(
+        over + under == 0,
+        "known issue: of 200 feeders, {over} stay overloaded, and {under} are held too low"
+    );
+}
