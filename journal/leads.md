@@ -91,7 +91,6 @@ All are from reading.
 - A limited feeder drew 142% and 111% for about a second, shortly after its devices had reverted. Each was seen once, at a load of about 175.
 - A row with a mistyped device, between two stray quotation marks, is still passed over. Read. See enrolment/src/lib.rs, `has_swallowed_a_row`.
 - A relay that answers a remaining controller too slowly for any vote to count still counts in `relays_survive`. Read. See controller/src/relays.rs, `is_reached`.
-- Room for moved devices is taken up only at a feeder's next load, so none is kept on an unheard feeder. Read. See controller/src/steering/feeder/mod.rs, `most_reached`.
 
 Not tried: a real concentrator, the console in a browser, Prometheus, reports, bad enrolment files, retries under a renewed token, and devices faster than 200 ms.
 
@@ -110,9 +109,6 @@ Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 s
 
 ## The last fixes of control and answers, at 33200b7
 
-- With a relay dead that had most of a feeder's voters, a feeder that is wholly off may keep voters, so that its bounds don't expire. Read. See controller/src/steering/feeder/mod.rs, `count`.
-- A feeder may keep its bounds after it has become too small a sample, since its last count stands. Read. See controller/src/steering/voters.rs.
-- If one moved device stays off and the others leave again, a second batch may stay awaited for 10 minutes. Read. See controller/src/steering/arrivals.rs.
 
 Not tried: a stand-in's retention with drains or a full disk, streams across leaps of time, regions of over 5,000, liars beside a dead relay, and `site_losses` while a coordinator is added or drained.
 
@@ -151,7 +147,7 @@ Seen once or twice, and not traced:
 - The outside check's `handovers` with seed 10223 broke `summaries` on crowded debug builds, and in one of two runs of 0.5.0.
 - A passing run of `streams-block-failover` had one takeover of 10 s, in which no device reverted.
 - On crowded cores, `outage-stays-unknown`, `returning-devices-overshoot-relief`, `reload-takes-cut-secrets` and three cases of held orders were each wrong once.
-- A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark.
+- A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark. The model shows it only if all controllers restart, since a new one must first see that the feeder is dark.
 - After both aggregators' disks were mounted late, 15 of 156 windows seemed to lack their reserve.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.

@@ -10,4 +10,7 @@
 
 **Left:** without the push it takes 3.6 s. Until some have begun to act, they may be waiting for longer than they state, and get 2.5 s. Without that patience, such devices were driven from 80% of the limit to -18%.
 
+**Tried:** no patience for the first 17% of the limit. The full order then came within 2 s, but devices that hide their wait were driven down to 25% of the limit, where `those_that_do_not_say_that_they_wait_overshoot_once` allows 30%.
+It would also help only where the false headroom is about that small.
+
 **Tests:** `empty_batteries_get_the_full_order_promptly`, whose new run was seen to fail without the fix, and `known_false_headroom_delays_full_order`.

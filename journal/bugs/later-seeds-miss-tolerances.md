@@ -10,4 +10,11 @@
 
 There may be more. Those seeds were played only for their first 13 s of an overload, with slightly other constants, and for a dispatch only where over 97.5% go unheard.
 
+| Tried | Outcome |
+|---|---|
+| Believing a rate half as quickly again | 11898 and 13674 pass, and the other two don't. It was not kept: at 3 misses in 10,000, it takes tens of thousands of fresh seeds to tell a gain from a fit |
+| Relief in advance after 0.8 s, not 1 | Only 11898 passes, and a feeder within its limit gets relief |
+
+Seeds 30,000 to 31,999 all pass.
+
 **Test:** `known_later_seeds_miss_tolerances`.

@@ -20,4 +20,7 @@ The test passed at first only because a lost register's tickets were dropped, wh
 | Naming the lost tickets no longer, once all devices have new ones | A device whose one welcome was lost reverts |
 | At most the enrolled devices times the largest claim | None, but it helps only fleets of equal devices that all run |
 
+**Tried:** dropping the lost return once the new one has as many seats. All 60 runs were then exact, but only because every device of that test runs and greets. It is the first run above taken for the second,
+and `a_standby_keeps_a_silent_relays_return_only_for_tickets_that_a_command_has_named` failed.
+
 **Test:** `known_lost_registers_count_twice`. The 31 s stay demanded beside it.

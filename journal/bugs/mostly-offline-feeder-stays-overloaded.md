@@ -12,4 +12,6 @@ If the offline devices alone draw over twice the limit, it lasts for the ten min
 **A second look** found one gap in that argument. A later command can tell them apart, if it names only tickets from after the silence, or follows a lapse, after which devices must greet again.
 Either sends healthy devices to their defaults first, the first in the whole region, which promise 5 forbids. It would shorten the overload from 6.3 s to about 3, on paper. It was not built.
 
+**Tried:** relief that keeps within the other limit only for the devices that are seen to obey. It ended this overload, and took a feeder with half of its devices mute to 115%.
+
 **Test:** `known_mostly_offline_feeder_stays_overloaded`. `relief_does_not_reach_the_other_limit_through_devices_that_obey_unheard` has the other run.

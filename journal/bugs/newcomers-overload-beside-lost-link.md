@@ -12,4 +12,6 @@ The excess is the lost devices' part of the push, times the newcomers' share of 
 **Why:** all devices of a feeder get one order, and nothing yet shows who won't hear it. If the first command that counts the newcomers keeps the feeder over 90% when all hear it, the newcomers take 60%, on top of 97% when the others don't.
 So either a sound feeder dips whenever many join, or this one is overloaded. `devices_that_start_or_arrive_push_only_once_there_is_room_for_them` forbids the dip, which was 13% for about a second. To choose it, leave `yielded_w` out of `first_push`.
 
+**Tried:** that choice. The overload still lasted for 0.6 s, and the test of the dip failed. Naming the newcomers' tickets a few at a time might avoid both, but a roll's numbers are shared with every renewal of its region.
+
 **Tests:** `they_take_no_room_from_ones_whose_readings_have_stopped`, which was seen to fail without the fix, and `known_newcomers_overload_beside_lost_link`.

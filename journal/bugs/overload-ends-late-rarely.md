@@ -24,4 +24,14 @@ The constants came from a grid of 288 on those 42 seeds, of which over 40 passed
 **Left:** devices that wait get no such relief, so they trail a rise of 8 s for 5.8 s. With it they overshoot by the rate times their wait, which `devices_that_wait_get_only_the_relief_that_the_demand_calls_for` forbids.
 With seed 13941, three quarters of the readings are lost just as the limit is passed, and it is 0.15 s late.
 
+**Tried:** giving them that relief, for their wait too, once an overload has lasted for 2 s, and keeping it while the demand rises. The rises lasted from 2 to 18 s.
+
+| Devices wait | Longest overload, s | Lowest load after a rise of 2 s |
+|---|---|---|
+| 0.3 s | 6.4, then 2.6 | 87%, then 77% |
+| 1 s | 8.8, then 3.3 | 87%, then 37% |
+| 2 s | 13.3, then 5.0 | 85%, then 35% |
+
+The overloads came back in turns, so their total fell by only a quarter. Nothing shows when a rise will end, and an order must be given a wait before that.
+
 **Tests:** `an_overload_ends_although_the_demand_goes_on_rising`, and ten seeds in `so_it_is_while_its_demand_outruns_each_round_of_relief`. Those runs were seen to fail without the fix. `known_overload_ends_late_rarely` has the devices that wait.

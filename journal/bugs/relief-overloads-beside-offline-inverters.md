@@ -9,4 +9,6 @@ Such a gap opens only where silent devices fed in over twice the limit. The prod
 
 A second look found no gap in that. The two runs differ only in the power of devices that send nothing, so it takes a meter on the feeder itself.
 
+**Tried:** counting on what the silent inverters last fed in. It ended this overload, and the feeder whose inverters had tripped stayed overloaded.
+
 **Test:** `known_relief_overloads_beside_offline_inverters`. `an_overload_among_those_heard_is_relieved_whatever_silent_devices_last_fed_in` has the other run.
