@@ -109,11 +109,11 @@ Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 s
 
 ## The last fixes of control and answers, at 33200b7
 
-
 Not tried: a stand-in's retention with drains or a full disk, streams across leaps of time, regions of over 5,000, liars beside a dead relay, and `site_losses` while a coordinator is added or drained.
 
 ## The core, at 3783b093
 
+- A relieved feeder was over its limit for 2.4 s while devices were cut from their relays. Not repeated: with up to half of 20 cut it took 1.3 s, and in the model up to 2.1 s with devices that lag. With 14 cut, the region lacked its quorum of votes.
 - A feeder was at 121% for 0.3 s when all gateways returned. Seen once.
 - Commands stopped for 5 s after both controllers were paused for 0.5 s. Seen once, in a stalled run.
 

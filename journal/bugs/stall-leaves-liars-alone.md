@@ -24,7 +24,7 @@ The drill has more liars than are promised, but a quarter did the same.
 
 **Cost:** a comparison for each vote. Of about 200 rows of the example `estimator`, at 100 and 2,500 meters and 8 seeds, one changed, by 1 ms.
 
-**Left:** a lie that begins just as the honest feeders stall, or while they do. So `two-feeders` can still fail where the simulator is starved. The activation ends when they are heard again, and each device's own check ends it sooner.
+**Left:** a lie that begins just as the honest feeders stall, or while they do. So `two-feeders` can still fail where the simulator is starved, and did so at the start of its first lie. The activation ends when they are heard again, and each device's own check ends it sooner.
 
 **No controller can do better.** If those feeders have gone off and the step is true, the same votes arrive until the stall ends. That step must be commanded within about 60 ms.
 
