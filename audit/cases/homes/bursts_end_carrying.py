@@ -11,14 +11,13 @@ from .home import Home
 from .plant import Plant
 
 
-@case
-def bursts_end_carrying(stage: Stage) -> Wrong | None:
+def in_bursts(stage: Stage, apart_s: float) -> Wrong | None:
     broker = Broker(stage.folder)
 
     def send(_count: int) -> None:
         for _ in range(1 if stage.control else 2):
             broker.publish("c/state", {"w": 11_000, "hz": 50})
-            time.sleep(0.05)
+            time.sleep(apart_s)
 
     home = Home(stage, broker.add("c", "charger", Plant(11_000, 0, 11_000, refresh_s=2), send))
     time.sleep(32)
@@ -28,3 +27,8 @@ def bursts_end_carrying(stage: Stage) -> Wrong | None:
     return verdict(
         mean_w > 10_500, f"its feeder shows {mean_w:.0f} W, and {partial} of {len(windows)} windows are partial"
     )
+
+
+@case
+def bursts_end_carrying(stage: Stage) -> Wrong | None:
+    return in_bursts(stage, 0.05)

@@ -4,7 +4,7 @@
 const LONGEST_MS: u64 = 60_000;
 /// Values that are no further apart may be of one burst, as from a bridge that publishes for each changed field.
 const BURST_MS: u64 = 250;
-/// So many longer gaps are the pauses between bursts. Fewer may be outages.
+/// So many longer gaps are the pauses between bursts, and fewer may be outages. It takes one more among slower values.
 const PAUSES: usize = 3;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl Rhythm {
         let mut gaps_ms = self.gaps_ms;
         gaps_ms.sort_unstable_by(|a, b| b.cmp(a));
         let median_ms = gaps_ms[gaps_ms.partition_point(|it| *it > 0) / 2];
-        let usual_ms = if median_ms > BURST_MS { median_ms } else { median_ms.max(gaps_ms[PAUSES - 1]) };
+        let usual_ms = median_ms.max(gaps_ms[PAUSES - usize::from(median_ms <= BURST_MS)]);
         gaps_ms.into_iter().filter(|it| *it <= 3 * usual_ms).nth(1).unwrap_or(0).min(LONGEST_MS) * 5 / 4
     }
 }
@@ -44,9 +44,9 @@ mod tests {
 
     #[test]
     fn a_meter_that_publishes_in_bursts_has_the_rhythm_of_those() {
-        for (count, apart_ms) in [(1, 50), (20, 0), (20, 10), (4, 100), (3, 200)] {
+        for (count, apart_ms) in [(1, 50), (20, 0), (20, 10), (4, 100), (3, 200), (1, 300), (2, 500)] {
             let burst = [vec![apart_ms; count], vec![2000]].concat();
-            assert_eq!(overdue_ms(&burst.repeat(3)), 2500, "{burst:?}");
+            assert_eq!(overdue_ms(&burst.repeat(4)), 2500, "{burst:?}");
         }
     }
 
@@ -57,5 +57,6 @@ mod tests {
             assert!(overdue_ms(&spell.repeat(5)) < 400);
         }
         assert!(overdue_ms(&[200, 200, 400, 200, 200, 15_000, 200, 200, 15_000]) < 400);
+        assert_eq!(overdue_ms(&[1000, 1000, 15_000].repeat(3)), 1250);
     }
 }
