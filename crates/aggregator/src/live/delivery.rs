@@ -85,17 +85,18 @@ impl RegionView {
         let in_force =
             |at: Window| (0..=HOLD_WINDOWS).find_map(|back| self.held(at.minus(back))?.commands.last());
         let command = in_force(window)?;
-        let (reach, unheard) = (self.reach(window), self.unheard(window));
+        let reach = self.reach(window);
         let (asked_w, relief_w) = (all.asked_w?, reach.relief_w as f64);
 
         // A share of the headroom is asked only of those that are heard. Watts are asked of all, and those that give
         // more than they say are told less.
         let (share, watts) = command.asked();
         let orders = command.limits.iter().map(|(_, told)| *told).chain([command.activation + command.boost]);
-        let their_part_w = watts * unheard.towards(watts) / reach.counted.towards(watts).max(1.0);
-        let unseen =
-            orders.map(|order| unheard.at(activation(order)) - unheard.at(share)).chain([their_part_w]);
-        let unseen_w = extremes(unseen);
+        let unseen_w = |unheard: Headroom| {
+            let their_part_w = watts * unheard.towards(watts) / reach.counted.towards(watts).max(1.0);
+            let unseen = orders.clone().map(|order| unheard.at(activation(order)) - unheard.at(share));
+            extremes(unseen.chain([their_part_w]))
+        };
         // Slow meters may still show what their devices gave under any order since their last value.
         let slow_w =
             |at| in_force(at).map(|it| self.standing.abstaining.at(activation(it.activation + it.boost)));
@@ -104,15 +105,18 @@ impl RegionView {
         );
         // Relief is given beside what is asked. The controller has measured it a moment earlier.
         let (over_w, unsure_w) = (all.delivered_w - relief_w - asked_w, BLUR * relief_w.abs());
-        let (least_w, most_w) =
-            (over_w + unseen_w[0] + lag_w[0] - unsure_w, over_w + unseen_w[1] + lag_w[1] + unsure_w);
+        let range_w = |unheard| {
+            let [less_w, more_w] = unseen_w(unheard);
+            [over_w + less_w + lag_w[0] - unsure_w, over_w + more_w + lag_w[1] + unsure_w]
+        };
+        let [least_w, most_w] = range_w(self.perhaps_unheard(window));
 
         // FFR is sized for the quick devices alone, so the others add to it.
         let ffr_w =
             command.products.iter().filter(|it| it.product == Product::Ffr).map(|it| it.asked_w).sum();
         let allowed_w = TOLERANCE * ordered_w.max(asked_w.abs());
         let met = -allowed_w..=allowed_w + (self.standing.capacity().ffr_order_w(ffr_w) - ffr_w) as f64;
-        Some(if met.contains(&least_w) && met.contains(&most_w) {
+        Some(if range_w(self.unheard(window)).iter().all(|watts| met.contains(watts)) {
             Verdict::Met
         } else if most_w < *met.start() || least_w > *met.end() {
             Verdict::Missed
@@ -125,6 +129,25 @@ impl RegionView {
     fn reach(&self, window: Window) -> Reach {
         let told = self.turnouts.reach.range(window.minus(HOLD_WINDOWS)..=window).next_back();
         told.map_or_else(|| Reach { counted: self.standing.capacity().reserve, relief_w: 0 }, |(_, it)| *it)
+    }
+
+    /// What is [unheard](Self::unheard) if no command counts the devices that are heard to hold none. Each may then hide
+    /// one that is not heard.
+    fn perhaps_unheard(&self, window: Window) -> Headroom {
+        let Some((row, balance)) = self.held(window).and_then(|row| Some((row, row.balance?))) else {
+            return self.unheard(window);
+        };
+        let lacking = (8 * self.enrolled.all_at(window).sum::<u64>()).saturating_sub(balance.eighths);
+        let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
+        let idle = cells.map(|it| it.eighths.saturating_sub(it.breakdown.mode_eighths.iter().sum()));
+        let hiding = idle.map(u64::from).sum::<u64>().min(lacking);
+        if hiding == 0 {
+            return self.unheard(window);
+        }
+        let share = 1.0 - (hiding as f64 / balance.eighths.max(1) as f64).min(1.0);
+        let Headroom { up_w, down_w } = self.turnouts.heard.get(&window).copied().unwrap_or_default();
+        let [up_w, down_w] = [up_w, down_w].map(|watts| (share * watts as f64) as i64);
+        self.reach(window).counted.beyond(Headroom { up_w, down_w })
     }
 
     /// The headroom that commands count, and that a window's balance lacks.
