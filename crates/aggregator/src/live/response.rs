@@ -53,16 +53,17 @@ impl RegionView {
         ago.all(|ago| self.is_logged(self.time.window().minus(ago)))
     }
 
-    /// Whether under half as many devices have followed as have given a new reading, in each of the last windows, though
-    /// none was told not to. Late readings are no evidence, and nor are carried ones, of which many can't be steered.
+    /// Whether more devices have surely not followed than have, in each of the last windows, though none was told not to.
+    /// Late readings are no evidence against them, and nor are carried ones, of which many can't be steered.
     fn is_not_following(&self) -> bool {
         let falls_short = |row: &Row| {
             let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
-            let (following, heard) = cells.fold((0, 0), |(following, heard), cell| {
+            let (following, idle) = cells.fold((0, 0), |(following, idle), cell| {
                 let new = u64::from(cell.eighths).min(8 * cell.devices_in_median());
-                (following + u64::from(cell.breakdown.mode_eighths[0]), heard + new)
+                let own = u64::from(cell.breakdown.mode_eighths[0]);
+                (following + own, idle + new.saturating_sub(own))
             });
-            following * 2 < heard
+            following < idle
         };
         let since =
             (self.current.minus(LASTING).0..=self.time.window().0).filter_map(|at| self.held(Window(at)));
