@@ -1,0 +1,12 @@
+# carried-followers-hide-deaf
+
+**Open. Found by** a tester of the fix of [carried-meters-end-following](carried-meters-end-following.md), which brought it in. 0.5.0 is right.
+
+**Shows:** of a region's 35 batteries, 20 get no commands. The other 15 follow, and their meters refresh once a second. The region gives 15 kW of a dispatch of 60, and is never `not_following`.
+So `RegionNotFollowing` doesn't fire, and by the code the station's `controlled` stays on.
+
+**Promise:** `docs/operate/runbook.md`: the mark comes when under half of the devices follow. `docs/integrate/iec104.md`: `controlled`.
+
+**Cause:** `is_not_following` in `crates/aggregator/src/live/response.rs` counts carried readings among those that follow, but not among those heard. Here that is 15 of 23.
+
+**Test:** the case of this name.
