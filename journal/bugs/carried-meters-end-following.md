@@ -11,10 +11,10 @@ By the code, that mark also fires `RegionNotFollowing`, and turns the station's 
 
 A lead from reading had the same cause: a fast device counted as not following for each of its readings that was late.
 
-**Fix.** On each feeder, only the time that new readings cover beyond that of the following ones counts against the region.
+**Fix.** It goes by the time that readings cover. If no slow meter offers any reserve, only new readings count against the region.
 
-**Failed.** The same sum over the whole region. Its finder saw that 12 slow followers then hide 20 quick devices of other feeders that don't follow.
+**Failed.** Leaving carried readings out of those heard in every region. [Slow followers then hid deaf devices](carried-followers-hide-deaf.md).
 
-**Cost.** Totals don't say which of the following readings are carried. So on one feeder, slow followers hide as many devices that don't follow. Among meters of 1 s alone, the mark comes only when under a tenth follow. Quick meters that only report still count as not following.
+**Limit.** Beside slow meters that offer reserve, those that only report count as not following, as quick ones always have. The mark is then true to its words: under half follow.
 
 **Test.** The case of this name, and `a_region_is_not_called_disobedient_for_readings_that_are_late_or_carried`, whose late readings we saw fail without the fix.

@@ -393,7 +393,7 @@ pub struct Region {
     pub armed: bool,
     /// The frequency that the newest command answers. It is newer than the window.
     pub command_frequency_hz: Option<f64>,
-    /// It is armed, and for a second under half of the devices heard have followed a command. A carried reading counts only if it follows.
+    /// It is armed, and for a second under half of the devices heard have followed a command.
     pub not_following: bool,
     /// Feeders whose median has been over 100 mHz from the region's for a second: islands, or bad meters.
     pub disagreeing_feeders: Vec<FeederFrequency>,

@@ -54,14 +54,16 @@ impl RegionView {
     }
 
     /// Whether more devices have surely not followed than have, in each of the last windows, though none was told not to.
-    /// Late readings are no evidence against them, and nor are carried ones, of which many can't be steered.
+    /// Late readings are no evidence against them, and nor are carried ones if no slow meter offers any reserve.
     fn is_not_following(&self) -> bool {
+        let are_steered = self.standing.abstaining.up_w + self.standing.abstaining.down_w > 0;
         let falls_short = |row: &Row| {
             let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
             let (following, idle) = cells.fold((0, 0), |(following, idle), cell| {
-                let new = u64::from(cell.eighths).min(8 * cell.devices_in_median());
+                let devices = if are_steered { cell.devices.into() } else { cell.devices_in_median() };
+                let heard = u64::from(cell.eighths).min(8 * devices);
                 let own = u64::from(cell.breakdown.mode_eighths[0]);
-                (following + own, idle + new.saturating_sub(own))
+                (following + own, idle + heard.saturating_sub(own))
             });
             following < idle
         };
