@@ -96,7 +96,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
     }
     let contact = answers.into_iter().reduce(|a, b| Ok(latest(a?, b?))).expect("it has had a seat")?;
     let Contact { since_ms, heard_ms, refused, connection, following } = contact;
-    let enrolled_until = (!term.is_open()).then(|| term.until.start_ms());
+    let enrolled_until = term.is_revoked().then(|| term.until.start_ms());
     let state = if enrolled_until.is_some() {
         DeviceState::Revoked
     } else if is_reporting(&contact) {
