@@ -1,6 +1,6 @@
 # loose-bursts-end-carrying
 
-**Fixed. Found by** a tester of the clients and connectors. A remainder of [bursts-end-carrying](bursts-end-carrying.md).
+**Fixed. Found by** a tester of the clients and connectors, and by one of the fixes. A remainder of [bursts-end-carrying](bursts-end-carrying.md).
 
 **Shown.** A charger draws 11 kW. Every 2 s it publishes twice, 300 ms apart. Its feeder shows 3 to 4 kW, and two thirds of its windows are partial.
 
