@@ -12,12 +12,12 @@ AUDIT = Path(__file__).resolve().parents[1]
 class Disk:
     """A small file system for a node's data. Make it before the node starts."""
 
-    def __init__(self, cluster: Deployment, name: str) -> None:
+    def __init__(self, cluster: Deployment, name: str, leaves_copy: bool = False) -> None:
         self.home, self.environment = cluster.home(name), cluster.environments[name]
         self.path = self.home / "data"
         self.path.mkdir(exist_ok=True)
         files = {file: file.read_bytes() for file in self.path.iterdir()}
-        for file in files:
+        for file in () if leaves_copy else files:
             file.unlink()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "data", self.path], check=True)
         for file, content in files.items():
