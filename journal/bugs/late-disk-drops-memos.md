@@ -7,6 +7,11 @@ The revoked token's `resume` got 200. If a device was enrolled instead, another 
 
 **Promise:** a revoked token is not honoured again, and no reading goes to another device. No disk was lost.
 
-**Cause:** `Takeover` in the store brings the log and the sealed files, but not the files `memo-*`. With no leader to write a new one, the disk's outdated memo passes for the gateway's last.
+**Cause:** `Takeover` in the store brought the log and the sealed files, but not the files `memo-*`. With no leader to write a new one, the disk's outdated memo passed for the gateway's last.
 
-**Tests:** the cases `late-disk-revives-token` and `late-disk-frees-undone-seat`.
+**Fix:** the move brings the memos too (`bring` in `gateway/src/disk/sealed/memos.rs`), also from a folder that has no reading. Of two for one history it keeps both, until the leader gives the next.
+Overwriting would be wrong where a bare mount point still has a memo of an earlier time, and a gateway can't read which is newer.
+
+**Cost:** none. The file `map-version` stays behind. It only witnesses a rollback, as that of every other node does.
+
+**Tests:** the cases `late-disk-revives-token` and `late-disk-frees-undone-seat`, which failed before.

@@ -7,7 +7,13 @@ With the disks back, 273 of 669 acked readings were in no page. The loss was nam
 
 **Promise:** an acked reading is not lost. A gateway with a note of its mount saves beside the mount point.
 
-**Cause:** `choose` in `runtime/src/interim.rs` heeds the note only if the mount point has no readings. Otherwise it deletes the note, and runs on the outdated copy.
+**Cause:** `choose` in `runtime/src/interim.rs` heeded the note only if the mount point had no readings. Otherwise it deleted the note, and ran on the outdated copy.
 A move to a late disk without a note leaves such readings there too.
 
-**Test:** the case `old-copy-under-mount-hides-readings`.
+**Fix:** the note counts whatever the mount point holds, and nothing there is changed.
+
+**Wrong guess:** that readings in the mount point show that the operator has given the mount up.
+
+**Cost:** an operator who moves the data off a mount, to the same path, must delete the note. Until then the gateway runs beside that data, and `DiskDisplaced` fires.
+
+**Test:** the case `old-copy-under-mount-hides-readings`, which failed before.

@@ -65,9 +65,9 @@ impl RealDisk {
         self.stands_in_for.as_ref().map(|_| &*self.path)
     }
 
-    pub(crate) fn has_readings(&self) -> io::Result<bool> {
+    pub(crate) fn has_files_to_bring(&self) -> io::Result<bool> {
         let mut has = false;
-        self.for_each_name(&mut |name| has |= crate::folder::holds_readings(name))?;
+        self.for_each_name(&mut |name| has |= crate::folder::must_be_brought(name))?;
         Ok(has)
     }
 

@@ -128,8 +128,9 @@ pub fn ask_to_adopt(
     )
 }
 
-pub fn holds_readings(file: &str) -> bool {
-    file.ends_with(".seg") || file.ends_with(".sealed")
+/// A gateway's readings and memos.
+pub fn must_be_brought(file: &str) -> bool {
+    file.ends_with(".seg") || file.ends_with(".sealed") || file.starts_with("memo-")
 }
 
 fn writer_of(file: &str) -> Option<Role> {

@@ -58,7 +58,10 @@ impl FolderWatch {
     /// A folder with readings is left only once they have been brought along, which is the gateway's to do.
     fn may_change_folder(&self, held: &RealDisk, owner: &Path) -> io::Result<bool> {
         let is_displaced = held.is_displaced()?;
-        let may_change = is_displaced && owner.exists() && !held.has_readings()?;
+        let may_change = is_displaced
+            && !crate::interim::awaits_its_disk(held)
+            && owner.exists()
+            && !held.has_files_to_bring()?;
         let stays = is_displaced && !may_change;
         if !std::mem::replace(&mut lock(&self.0).is_displaced, stays) && stays {
             tracing::error!(

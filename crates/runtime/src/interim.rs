@@ -11,7 +11,6 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use nordlicht_core::disk::Disk;
 
 use crate::files::{OWNER_ONLY, folder_of, replace};
 use crate::{NodeConfig, RealDisk, folder};
@@ -24,17 +23,11 @@ const BROUGHT: &str = "brought";
 /// gateway's alone.
 const MADE_FOR: usize = 2;
 
-/// The folder to run on instead of `own`, if any. That is then left named as the node's exactly if the gateway may
-/// move there.
-pub fn choose(own: &RealDisk, owner: &str, config: &NodeConfig) -> Result<Option<RealDisk>> {
+/// The folder to run on instead of `own`, if any.
+pub fn choose(own: &RealDisk, config: &NodeConfig) -> Result<Option<RealDisk>> {
     let data = std::path::absolute(&config.data)?;
-    let is_bare = !own.has_readings().unwrap_or(true);
-    let is_absent = |place: &PathBuf| {
-        fs::read_to_string(place.join(NOTE)).is_ok_and(|noted| !is_mount_point(Path::new(&noted)))
-    };
-    let place = match places(&data).find(is_absent).filter(|_| is_bare) {
+    let place = match places(&data).find(|place| lacks_its_mount(place)) {
         Some(place) => {
-            own.remove(owner).ok();
             tracing::error!(
                 "the disk of {} is not mounted, so readings go to {}. See DiskDisplaced in the runbook",
                 data.display(),
@@ -44,11 +37,11 @@ pub fn choose(own: &RealDisk, owner: &str, config: &NodeConfig) -> Result<Option
         }
         None => {
             note_mount(&data);
-            let has_readings = |place: &PathBuf| {
+            let is_in_use = |place: &PathBuf| {
                 let mut files = fs::read_dir(place.join(DATA)).into_iter().flatten().flatten();
-                files.any(|it| it.file_name().to_str().is_some_and(folder::holds_readings))
+                files.any(|it| it.file_name().to_str().is_some_and(folder::must_be_brought))
             };
-            let Some(place) = places(&data).find(has_readings) else { return Ok(None) };
+            let Some(place) = places(&data).find(is_in_use) else { return Ok(None) };
             own.write_names().ok();
             place
         }
@@ -57,6 +50,15 @@ pub fn choose(own: &RealDisk, owner: &str, config: &NodeConfig) -> Result<Option
     let interim = RealDisk::open(&there.data)?;
     folder::inspect(&interim, &there)?;
     Ok(Some(interim.standing_in_for(own)))
+}
+
+/// Whether what the configured path leads to is still the bare mount point, whatever that holds.
+pub fn awaits_its_disk(held: &RealDisk) -> bool {
+    held.as_interim().is_some_and(|folder| lacks_its_mount(folder_of(folder)))
+}
+
+fn lacks_its_mount(place: &Path) -> bool {
+    fs::read_to_string(place.join(NOTE)).is_ok_and(|noted| !is_mount_point(Path::new(&noted)))
 }
 
 /// The next start is on the disk. The folder is kept until the next one takes its place.

@@ -61,7 +61,7 @@ impl Node {
         let found = folder::inspect(&real, config)?;
         let real = real.named(owner.clone(), folder::format_file(id.role));
         let interim = match (&found, id.role) {
-            (Found::Own, Role::Gateway) => crate::interim::choose(&real, &owner, config)?,
+            (Found::Own, Role::Gateway) => crate::interim::choose(&real, config)?,
             _ => None,
         };
         let real = Arc::new(interim.unwrap_or(real));
@@ -152,7 +152,10 @@ impl Handle {
     /// The node's own folder, locked, if that has been mounted over the one that it has started with.
     pub fn late_disk(&self, config: &NodeConfig) -> Result<Option<Arc<dyn Disk>>> {
         let owner = crate::owner_file(&config.secrets.cluster(), self.id);
-        if !config.data.join(&owner).exists() || !self.real.is_displaced()? {
+        if crate::interim::awaits_its_disk(&self.real)
+            || !config.data.join(&owner).exists()
+            || !self.real.is_displaced()?
+        {
             return Ok(None);
         }
         let late = RealDisk::open(&config.data)?;

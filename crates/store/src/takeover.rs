@@ -14,6 +14,8 @@ const STEP_BYTES: usize = 8 << 20;
 
 /// It only ever adds, so it can be given up or repeated at any point.
 pub struct Takeover {
+    /// For what else the caller has to bring.
+    pub heir: Arc<dyn Disk>,
     log: Store,
     files: Sealed,
     /// How far the other log has been taken over.
@@ -25,7 +27,7 @@ impl Takeover {
     /// `random` is as for [`Store::with_random`].
     pub fn by(heir: Arc<dyn Disk>, random: u64) -> io::Result<Self> {
         let log = Store::open(heir.clone())?.with_random(random);
-        Ok(Self { log, files: Sealed::new(heir), cursor: 0, has_met_loss: false })
+        Ok(Self { log, files: Sealed::new(heir.clone()), heir, cursor: 0, has_met_loss: false })
     }
 
     /// Takes over what the other folder has so far. That may still be in use.

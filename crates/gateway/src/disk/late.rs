@@ -14,6 +14,7 @@ use nordlicht_runtime::{Handle, NodeConfig, random};
 use nordlicht_store::{Store, Takeover};
 
 use super::Stored;
+use super::sealed::memos;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -52,6 +53,7 @@ impl LateDisk {
         let mut rest = |takeover: &mut Takeover, from: &Stored| {
             close.take().into_iter().for_each(|close| close());
             takeover.finish(&Store::open(hidden.clone())?, &from.sealed)?;
+            memos::bring(&**hidden, &*takeover.heir)?;
             node.leave_for_late_disk()
         };
         // Only an operator's stop leaves readings behind.

@@ -35,26 +35,46 @@ impl Memos {
 }
 
 pub fn save(disk: &dyn Disk, memo: &Memo) -> io::Result<MemoId> {
-    let (file, own) = (disk.create(UNFINISHED)?, format!("{PREFIX}{:020}", memo.id.history));
-    file.set_size(0)?;
-    file.write_all_at(&memo.bytes, 0)?;
-    file.sync()?;
-    disk.rename(UNFINISHED, &own)?;
-    disk.sync_folder()?;
+    let own = format!("{PREFIX}{:020}", memo.id.history);
+    write(disk, &own, &memo.bytes)?;
     let others = names(disk)?.into_iter().rev().filter(|name| *name != own);
-    others.skip(HISTORIES_KEPT - 1).try_for_each(|name| disk.remove(&name))?;
+    let (outdated, others): (Vec<_>, Vec<_>) = others.partition(|name| name.starts_with(&own));
+    outdated.iter().chain(others.iter().skip(HISTORIES_KEPT - 1)).try_for_each(|name| disk.remove(name))?;
     Ok(memo.id)
+}
+
+/// Only the coordinators can tell which of two memos of one history is the newer, so both are kept until the next.
+pub fn bring(from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
+    for (name, bytes) in names(from)?.into_iter().filter_map(|name| Some((name.clone(), read(from, &name)?)))
+    {
+        match read(to, &name) {
+            None => write(to, &name, &bytes)?,
+            Some(own) if own != bytes => write(to, &format!("{name}.brought"), &bytes)?,
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}
+
+fn write(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let file = disk.create(UNFINISHED)?;
+    file.set_size(0)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync()?;
+    disk.rename(UNFINISHED, name)?;
+    disk.sync_folder()
 }
 
 /// Without those that can't be read. The other gateways have them too.
 pub fn load(disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
-    let read = |name: String| {
-        let file = disk.open(&name).ok()?;
-        let mut bytes = vec![0; file.size().ok()? as usize];
-        file.read_exact_at(&mut bytes, 0).ok()?;
-        Some(bytes.into())
-    };
-    Ok(names(disk)?.into_iter().filter_map(read).collect())
+    Ok(names(disk)?.iter().filter_map(|name| read(disk, name)).collect())
+}
+
+fn read(disk: &dyn Disk, name: &str) -> Option<Bytes> {
+    let file = disk.open(name).ok()?;
+    let mut bytes = vec![0; file.size().ok()? as usize];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    Some(bytes.into())
 }
 
 /// Oldest first.
