@@ -10,4 +10,6 @@ A setpoint then pushes the feeder of 20 kW to 137%. Revoking running devices doe
 **Cause:** while `Feeder::leaving` is above 0, `on_claims` passes no load. So `Uncounted::on_ended` finds nobody lacking, and doesn't lower `departed` when the moved device leaves the census.
 The site's ticket is later taken for that device's.
 
-**Test:** the case of this name.
+**Fix:** a ticket whose device said that it lacks acks is never taken for a departed one's. One that reaches only relays says so within 3 s of its start.
+
+**Test:** the case of this name, which the tester saw fail without the fix.

@@ -12,6 +12,6 @@ takes them for offline devices that only relays had heard, and counts their dema
 
 **Fix:** a controller counts the seats that have ended. For as long as a ticket can live, that many tickets may end without leaving a demand behind.
 
-**Cost:** if the revoked devices were off, as many that only relays had heard can go uncounted in those two minutes.
+**Cost:** in those two minutes, a device can go uncounted that goes offline within 3 s of its start, before any gateway has heard it. At first it hid [more](move-hides-unseen-load.md).
 
 **Test:** the case of this name, which was wrong without the fix.

@@ -10,4 +10,6 @@ The feeder is then curtailed to 74%.
 **Cause:** `Feeder::configure` counts no seat of a controller's first roster as departed. So the old tickets pass for those of offline devices that only relays had heard.
 Before the fix of [unseen-load-erased-by-another](unseen-load-erased-by-another.md), the new devices erased that demand.
 
-**Test:** the case of this name.
+**Fix:** all ended seats of a first roster count as departed. That hides no device which has [said that it lacks acks](move-hides-unseen-load.md).
+
+**Test:** the case of this name, which the tester saw fail without the fix.

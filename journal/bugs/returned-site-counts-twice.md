@@ -8,4 +8,8 @@
 
 **Cause:** `Unseen::on_counted` lowers the demand only by `returned_w`, and a new register doesn't know that the seat was absent. It also adds the ticket to `Others::devices`, so `doubt_w` sees no device too many.
 
-**Test:** the case of this name.
+**Fix:** once a register of its feeder has started anew, any new ticket passes for a return.
+
+**Left:** a newcomer can then [erase the site's demand](unseen-load-lost-with-controllers.md), as it always could before.
+
+**Test:** the case of this name, which the tester saw fail without the fix.

@@ -9,4 +9,6 @@ A feeder that wants 93% of its limit is curtailed to 76% in the same way.
 
 **Cause:** `Uncounted::on_claims` caps `returned_w`, which is the site's last baseline, by the rise of the census, which is its new one. The difference stays in `Unseen`.
 
-**Test:** the case of this name.
+**Fix:** the cap is gone.
+
+**Test:** the case of this name, which the tester saw fail without the fix.

@@ -71,8 +71,8 @@ struct Newcomers {
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
-    /// Its seats that have an end, once it has had a roster.
-    ended: Option<u32>,
+    /// Its seats that have an end. Those of its first roster may all have just got it.
+    ended: u32,
     limit_w: f32,
     /// The devices that were moved or revoked, and whose demand it still has, and what each added to a default limit.
     leaving: u32,
@@ -107,8 +107,8 @@ impl Feeder {
     }
 
     pub fn configure(&mut self, now: Mono, roll: &Roll, limit_w: impl Fn(u32) -> f32) {
-        let (enrolled, before) = (roll.open(), self.ended.replace(roll.ended()));
-        self.turnout.uncounted.on_departed(now, before.map_or(0, |it| roll.ended().saturating_sub(it)));
+        let (enrolled, before) = (roll.open(), std::mem::replace(&mut self.ended, roll.ended()));
+        self.turnout.uncounted.on_departed(now, roll.ended().saturating_sub(before));
         self.leaving = (self.enrolled + self.leaving).saturating_sub(enrolled);
         (self.enrolled, self.limit_w, self.limit_each_w) =
             (enrolled, limit_w(enrolled), limit_w(1) - limit_w(0));

@@ -41,6 +41,8 @@ const SIGNS: [f32; 2] = [1.0, -1.0];
 const STOCKTAKING: Duration = Duration::from_millis(100);
 /// It shifts by up to this each time, until it is just after a round of returns.
 const LEEWAY: Duration = Duration::from_millis(10);
+/// One of so many returns of a new register gets through.
+const FIRST_ROUNDS: u32 = 10;
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
 /// From the end of a stop until the loads show it.
@@ -131,6 +133,14 @@ impl Steering {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
+        let returns = returns.into_iter().inspect(|it| {
+            if it.round <= FIRST_ROUNDS
+                && let Ok(index) = self.ids.binary_search(&it.feeder)
+            {
+                let unseen = &mut self.feeders[index].turnout.uncounted.unseen;
+                unseen.is_forgotten = unseen.has_had_any(now);
+            }
+        });
         self.census.on_returns(now, relay, returns);
         self.returned = now;
     }

@@ -109,11 +109,12 @@ impl Uncounted {
         self.demand_w = [0, 1].map(|side| (known_w[side] + SIGNS[side] * left_w).max(0.0));
         let returned_w = (after.returned_w - before.returned_w) as f32;
         if after.seats < before.seats {
-            self.on_ended(now, [before.seats, after.seats], left_w, load);
+            self.on_ended(now, [before, after], left_w, load);
         } else if before.seats == 0 {
             self.lapsed_w = None;
         } else {
-            let returned_w = SIGNS.map(|sign| (sign * returned_w).min(-sign * left_w).max(0.0));
+            let back_w = if self.unseen.is_forgotten { -left_w } else { returned_w };
+            let returned_w = SIGNS.map(|sign| (sign * back_w).max(0.0));
             self.lapsed_w = self.lapsed_w.map(|it| [0, 1].map(|side| (it[side] - returned_w[side]).max(0.0)));
             self.unseen.on_counted(after.seats - before.seats, returned_w);
         }
@@ -137,16 +138,18 @@ impl Uncounted {
     }
 
     /// Tickets that end are taken for those of a load's silent devices, then for those of departed ones, and only beyond
-    /// those for ones that it has never had.
-    fn on_ended(&mut self, now: Mono, [before, after]: [u32; 2], left_w: f32, load: Option<Load>) {
+    /// those for ones that it has never had. A device that said it lacks acks is not taken for departed.
+    fn on_ended(&mut self, now: Mono, [before, after]: [&Claims; 2], left_w: f32, load: Option<Load>) {
+        let (unacked, before, after) =
+            (before.unacked_seats.saturating_sub(after.unacked_seats), before.seats, after.seats);
         let (ended, left_w) = (before - after, SIGNS.map(|sign| (sign * left_w).max(0.0)));
         let Load { devices, silent, .. } = load.unwrap_or(Load { devices: before, ..Load::default() });
         let (unheard, counted) = (before.saturating_sub(devices), silent.devices.saturating_sub(self.silent));
         let lacking = ended.min(unheard).saturating_sub(counted);
-        let departed = lacking.min(self.departed(now));
+        let departed = lacking.saturating_sub(unacked).min(self.departed(now));
         let part_w = |side: usize, devices: u32| left_w[side] * devices as f32 / ended as f32;
         // Beside devices that the load lacks, its silent ones explain no more than they drew.
-        let is_doubtful = counted > 0 && unheard > counted + self.departed(now);
+        let is_doubtful = counted > 0 && unheard > counted + if unacked > 0 { 0 } else { self.departed(now) };
         let (silent_w, uncounted_w) = ([silent.draw_w, silent.feed_w], self.silent_w(silent));
         let unseen_w = [0, 1].map(|side| {
             let unexplained_w =

@@ -19,6 +19,8 @@ pub struct Unseen {
     others: Option<Others>,
     /// Returns that were taken for those of others.
     doubted_w: [f32; 2],
+    /// A register has started since, which takes them for new devices. So any new ticket must pass for a return.
+    pub is_forgotten: bool,
 }
 
 /// The rest of the feeder.
