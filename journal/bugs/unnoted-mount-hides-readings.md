@@ -3,6 +3,7 @@
 **Open.** The fix of [stop-before-mount-hides-readings](stop-before-mount-hides-readings.md) leaves it.
 
 **Shows:** as that bug did, if neither gateway has a note of its mount. The loss is named, and the [runbook](../../docs/operate/runbook.md#diskdisplaced) says how to get the readings back.
+If a restore then undoes that time, no loss may be named, and its windows become `final` without those readings. A tester saw that once.
 
 **Cause:** a gateway has no note in these cases.
 
