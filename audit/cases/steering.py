@@ -1,6 +1,7 @@
 """Steps that the cases on limits and dispatches share."""
 
 import statistics
+import time
 from signal import SIGKILL
 
 from device import Address
@@ -24,6 +25,21 @@ def dispatch(cluster: Deployment, watts: int) -> None:
 def mean_given_w(fleet: Fleet) -> int:
     """Over the next second."""
     return round(statistics.mean(Trace(fleet.given_w, 1).values))
+
+
+def half_cut_off(
+    cluster: Deployment, fleet: Fleet, unacked: range, ticketless: range, wait_s: int, spare: bool
+) -> None:
+    """The `ticketless` start, and lose their relays unless `spare`. After the wait, the others lose the gateways."""
+    fleet.switch_on(ticketless)  # They get short tickets.
+    fleet.collect(15)
+    unreached: dict[int, set[int]] = {}
+    fleet.delay_s = lambda device, port: None if port in unreached.get(device, ()) else 0
+    if not spare:
+        unreached |= dict.fromkeys(ticketless, set(map(cluster.port, cluster.named("relay"))))
+        fleet.deaf = set(ticketless)
+    time.sleep(wait_s)
+    unreached |= dict.fromkeys(unacked, cluster.gateway_ports())
 
 
 def overshoot_without_aggregators(cluster: Deployment, fleet: Fleet, seconds: int) -> Wrong | None:

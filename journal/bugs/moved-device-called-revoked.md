@@ -11,4 +11,4 @@
 
 **Fix:** only a term that is revoked gives that state. For that moment the answer names the former feeder, where the device still counts.
 
-**Test:** the case of this name.
+**Test:** the case of this name, which is wrong on the build before.

@@ -8,7 +8,7 @@ import time
 from harness import Trace
 
 from ..case import Stage, Wrong, case, need, verdict
-from ..steering import batteries, dispatch, mean_given_w
+from ..steering import batteries, dispatch, half_cut_off, mean_given_w
 
 UNACKED, TICKETLESS = range(8), range(32, 40)
 DISPATCH_W = 30_000
@@ -19,15 +19,7 @@ def ticketless_devices_make_dispatch_missed(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([40], appliances=batteries(32))
     cluster.order("feeder-limit", "0", "--watts", "40000", "--force")
     dispatch(cluster, DISPATCH_W)
-    fleet.switch_on(TICKETLESS)  # They get short tickets.
-    fleet.collect(15)
-    unreached: dict[int, set[int]] = {}
-    fleet.delay_s = lambda device, port: None if port in unreached.get(device, ()) else 0
-    if not stage.control:
-        unreached |= dict.fromkeys(TICKETLESS, set(map(cluster.port, cluster.named("relay"))))
-        fleet.deaf = set(TICKETLESS)
-    time.sleep(14)
-    unreached |= dict.fromkeys(UNACKED, cluster.gateway_ports())
+    half_cut_off(cluster, fleet, UNACKED, TICKETLESS, 14, stage.control)
     time.sleep(12)
     need(abs((given_w := mean_given_w(fleet)) / DISPATCH_W - 1) < 0.03, f"the devices give {given_w} W")
     missed_s = Trace(lambda: cluster.get("/v1/regions")["regions"][0]["dispatch_missed"], 5).seconds_with(bool)

@@ -8,7 +8,7 @@ import time
 from harness import Trace
 
 from ..case import Stage, Wrong, timed_case, verdict
-from ..steering import LIMIT_W, batteries, limit
+from ..steering import LIMIT_W, batteries, half_cut_off, limit
 
 UNACKED, TICKETLESS = range(4), range(16, 20)
 
@@ -17,15 +17,7 @@ UNACKED, TICKETLESS = range(4), range(16, 20)
 def ticketless_devices_hide_rising_demand(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20], appliances=batteries(16))
     limit(cluster, fleet)
-    fleet.switch_on(TICKETLESS)  # They get short tickets.
-    fleet.collect(15)
-    unreached: dict[int, set[int]] = {}
-    fleet.delay_s = lambda device, port: None if port in unreached.get(device, ()) else 0
-    if not stage.control:
-        unreached |= dict.fromkeys(TICKETLESS, set(map(cluster.port, cluster.named("relay"))))
-        fleet.deaf = set(TICKETLESS)
-    time.sleep(12)
-    unreached |= dict.fromkeys(UNACKED, cluster.gateway_ports())
+    half_cut_off(cluster, fleet, UNACKED, TICKETLESS, 12, stage.control)
     time.sleep(3)
     for device in UNACKED:
         fleet.appliances[device].baseline_w = 8_000
