@@ -1,7 +1,7 @@
 //! When the log goes on to a newer [`Format`]. A coordinator can't read the entries of one that it doesn't know.
 //! Gateways and aggregators likewise wait for each other before a block has what release 0.5.0 can't read.
 
-use nordlicht_core::{Mono, Outbox, Role};
+use nordlicht_core::{Mono, NodeId, Outbox, Role};
 
 use super::background::Background;
 use super::{COMPLAIN_EVERY, Coordinator};
@@ -9,6 +9,10 @@ use crate::state::{Cluster, Command, Format};
 
 /// The first release that reads carried readings.
 const READS_CARRIED: [u16; 3] = [0, 5, 1];
+
+fn is_reader(node: NodeId) -> bool {
+    matches!(node.role, Role::Gateway | Role::Aggregator)
+}
 
 impl<B: Background> Coordinator<B> {
     pub fn format(&self) -> Format {
@@ -35,10 +39,22 @@ impl<B: Background> Coordinator<B> {
         }
     }
 
+    /// Whether it has gone back to a release that can't read every block. It then counts as down.
+    pub(super) fn is_outdated(&self, node: NodeId) -> bool {
+        self.state.additions.readers_upgraded
+            && is_reader(node)
+            && self.releases.get(&node).is_some_and(|it| *it < READS_CARRIED)
+    }
+
+    pub(super) fn note_release(&mut self, node: NodeId, release: [u16; 3]) {
+        if self.releases.insert(node, release) != Some(release) && self.is_outdated(node) {
+            tracing::warn!("{node} has a release that can't read all readings, and gets no work; upgrade it");
+        }
+    }
+
     /// Only after the log has gone on, since until then a node may go back.
     pub(super) fn upgrade_readers(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
-        let mut readers =
-            cluster.map.nodes.keys().filter(|it| matches!(it.role, Role::Gateway | Role::Aggregator));
+        let mut readers = cluster.map.nodes.keys().filter(|it| is_reader(**it));
         if self.state.format >= Format::V5
             && !self.state.additions.readers_upgraded
             && readers.all(|node| self.releases.get(node) >= Some(&READS_CARRIED))

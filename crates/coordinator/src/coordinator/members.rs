@@ -19,6 +19,7 @@ impl<B: Background> Coordinator<B> {
                 // One that has less than before its start doubts its revocations.
                 let wanted = self.version_for(from).max(beat.saved_version.min(state.map_version()));
                 if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out)
+                    && !self.is_outdated(from)
                     && self.liveness.counts(now, from, beat.sent)
                 {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
@@ -69,7 +70,7 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
                 self.liveness.on_report(now, from, &report);
-                self.releases.insert(from, report.version);
+                self.note_release(from, report.version);
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {

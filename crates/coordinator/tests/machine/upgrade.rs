@@ -201,3 +201,15 @@ fn gateways_wait_for_every_reader_of_blocks_to_be_upgraded_and_no_restart_undoes
     world.run(8000);
     assert!(world.members[&gateway].is_upgraded());
 }
+
+#[test]
+fn a_gateway_that_goes_back_to_0_5_after_the_upgrade_counts_as_down() {
+    let founding = founding(3, 2, 3, 2);
+    let (mut world, gateway) = (World::start(founding.clone()), Role::Gateway.node(0));
+    for is_upgraded in [true, false, true] {
+        world.upgraded = founding.nodes.keys().copied().filter(|it| is_upgraded || *it != gateway).collect();
+        world.boot(gateway);
+        world.run(8000);
+        assert_eq!(world.map().nodes[&gateway].state == nordlicht_core::NodeState::Up, is_upgraded);
+    }
+}
