@@ -61,10 +61,11 @@ fn changes(roster: &Roster) -> impl Iterator<Item = (Window, FeederId, u32)> {
     rolls.flat_map(|(feeder, roll)| roll.headcounts().iter().map(move |&(from, count)| (from, feeder, count)))
 }
 
-/// What the last restore has left miscounted, once the roster has all of those feeders.
+/// What the last restore has left miscounted, if the backup had all of those feeders. Aggregators may have counted that
+/// time without any other.
 pub fn to_recount<'a>(state: &State, cluster: &'a Cluster) -> Option<&'a Miscount> {
     let undone = resumed(state, cluster).filter(|it| it.end != Window::NEVER)?;
     let miscount = cluster.catalogue.recalled.miscounts(undone).find(|it| it.windows == *undone)?;
-    let has_all = cluster.roster.roll(*miscount.feeders.last()?).is_some();
-    Some(miscount).filter(|it| has_all && !it.is_recounted(&cluster.roster))
+    let had = |feeder: &FeederId| cluster.roster.first_enrolled(&[*feeder]) < undone.end;
+    Some(miscount).filter(|it| !it.is_recounted(&cluster.roster) && it.feeders.iter().all(had))
 }
