@@ -10,4 +10,4 @@
 
 **Not covered:** such an aggregator still answers requests that are sent to it.
 
-**Test:** `a_gateway_that_goes_back_to_0_5_after_the_upgrade_counts_as_down`.
+**Test:** `a_gateway_that_goes_back_to_0_5_after_the_upgrade_counts_as_down`. It has not been run without the fix, nor with a binary of 0.5.0.

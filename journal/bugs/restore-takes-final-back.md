@@ -3,7 +3,7 @@
 **Open.** The manual had it as a limit. The fix of [restore-changes-final-windows](restore-changes-final-windows.md) causes it.
 
 **Shows:** after a restore, the windows since the backup are `stale` and no longer `final`, although their sums stay. That lasts until `resume`.
-It lasts for good where an enrolment was undone and the memos can't prove its headcounts: after the loss of a gateway's disk, a second restore before the `resume`, over 8,192 changes, or a new feeder that is not made again.
+It lasts for good where an enrolment was undone and the memos can't prove its headcounts: after the loss of a gateway's disk, a second restore before the `resume`, over 8,192 changes, or a new feeder.
 
 **Cause:** a stored window has its sums, but takes `enrolled` from the roster of the day. Where the restored roster may lack an enrolment, the window's coverage could change. Dropping the mark is the lesser wrong.
 
