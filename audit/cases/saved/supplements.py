@@ -22,7 +22,9 @@ def lost_then_supplemented(stage: Stage) -> tuple[Deployment, Fleet, Acked, tupl
     owner, copy = pair(cluster)
     acked = fleet.collect(25)
     if has_extra:
-        cluster.running[copy].send_signal(SIGSTOP)
+        # The coordinators too, or a new copy might save a commit that the power cut takes from the owner.
+        for name in [*cluster.named("coordinator"), copy]:
+            cluster.running[name].send_signal(SIGSTOP)
     else:
         fleet.delay_s = lambda device, port: None
     time.sleep(0.48 if has_extra else 2)
