@@ -16,4 +16,6 @@ A move to a late disk without a note leaves such readings there too.
 
 **Cost:** an operator who moves the data off a mount, to the same path, must delete the note. Until then the gateway runs beside that data, and `DiskDisplaced` fires.
 
+**A regression of this fix:** [moved-home-passes-for-unmounted](moved-home-passes-for-unmounted.md).
+
 **Test:** the case `old-copy-under-mount-hides-readings`, which failed before.

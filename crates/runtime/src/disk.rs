@@ -18,7 +18,7 @@ use crate::files::{OWNER_ONLY, OWNER_PREFIX, folder_of};
 pub struct RealDisk {
     path: PathBuf,
     /// The configured folder, if this is its [interim](crate::interim).
-    stands_in_for: Option<PathBuf>,
+    pub(crate) stands_in_for: Option<PathBuf>,
     /// Locked, so that no second process uses the folder. The lock ends with the process.
     folder: File,
     /// The file that names the folder. No other is created without it.

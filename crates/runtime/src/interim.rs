@@ -26,7 +26,7 @@ const MADE_FOR: usize = 2;
 /// The folder to run on instead of `own`, if any.
 pub fn choose(own: &RealDisk, config: &NodeConfig) -> Result<Option<RealDisk>> {
     let data = std::path::absolute(&config.data)?;
-    let place = match places(&data).find(|place| lacks_its_mount(place)) {
+    let place = match places(&data).find(|place| lacks_its_mount(&data, place)) {
         Some(place) => {
             tracing::error!(
                 "the disk of {} is not mounted, so readings go to {}. See DiskDisplaced in the runbook",
@@ -54,11 +54,18 @@ pub fn choose(own: &RealDisk, config: &NodeConfig) -> Result<Option<RealDisk>> {
 
 /// Whether what the configured path leads to is still the bare mount point, whatever that holds.
 pub fn awaits_its_disk(held: &RealDisk) -> bool {
-    held.as_interim().is_some_and(|folder| lacks_its_mount(folder_of(folder)))
+    let data = held.stands_in_for.as_ref().and_then(|it| std::path::absolute(it).ok());
+    data.zip(held.as_interim()).is_some_and(|(data, folder)| lacks_its_mount(&data, folder_of(folder)))
 }
 
-fn lacks_its_mount(place: &Path) -> bool {
-    fs::read_to_string(place.join(NOTE)).is_ok_and(|noted| !is_mount_point(Path::new(&noted)))
+fn lacks_its_mount(data: &Path, place: &Path) -> bool {
+    let noted = fs::read_to_string(place.join(NOTE)).ok().and_then(|it| it.parse::<usize>().ok());
+    noted.is_some_and(|noted| mount_height(data).is_none_or(|height| height > noted))
+}
+
+/// How many levels above `data` its mount point is. The note has that and no path, since folders may be renamed.
+fn mount_height(data: &Path) -> Option<usize> {
+    data.ancestors().position(is_mount_point)
 }
 
 /// The next start is on the disk. The folder is kept until the next one takes its place.
@@ -89,23 +96,23 @@ fn is_mount_point(folder: &Path) -> bool {
 
 /// Leaves one note, in the nearest place that the mount doesn't hide, or none if there is no mount.
 fn note_mount(data: &Path) {
-    let mount = data.ancestors().enumerate().find(|(_, it)| is_mount_point(it));
+    let mount = mount_height(data);
     let mut is_noted = false;
     for (level, place) in places(data).enumerate() {
         let note = || {
-            let (height, mount) = mount.filter(|(height, _)| *height <= level && !is_noted)?;
+            let height = mount.filter(|height| *height <= level && !is_noted)?;
             if level == height && height < MADE_FOR {
                 make(&place).ok();
             }
-            replace(&place.join(NOTE), mount.to_str()?, OWNER_ONLY).ok()
+            replace(&place.join(NOTE), &height.to_string(), OWNER_ONLY).ok()
         };
         match note() {
             Some(()) => is_noted = true,
             None => _ = fs::remove_file(place.join(NOTE)),
         }
     }
-    let unnoted = mount.filter(|(height, _)| *height < MADE_FOR && !is_noted);
-    if let Some(place) = unnoted.and_then(|(height, _)| places(data).nth(height)) {
+    let unnoted = mount.filter(|height| *height < MADE_FOR && !is_noted);
+    if let Some(place) = unnoted.and_then(|height| places(data).nth(height)) {
         tracing::warn!(
             "cannot write to {}, which is where readings would go if the disk were not mounted",
             place.display()
