@@ -18,7 +18,7 @@ A saved or passed count states the enrolled and the revoked as of then, and so h
 | Go by the seats that have ended, which the roster tells | A move within the region would lower the quorum in an outage |
 
 **Cost:** about 4 bytes in each return, which now has 60 rolls at most, not 61. The file `quorums` is written whenever the count rises. One that an earlier build of 0.5.1 wrote is passed over.
-Beside relays of 0.5.0, the count falls only with the enrolled. [One way to too low a quorum](lost-count-lowers-quorum.md) is new.
+Beside relays of 0.5.0, the count falls only with the enrolled. [One way to too low a quorum](lost-count-lowers-quorum.md) is new, and [two with moves](moved-devices-stay-in-quorum.md) still leave it too high.
 
 **Tests:** the case `revoked-devices-stay-in-quorum`, which was wrong without the fix, and `devices_that_leave_come_off_the_count_once_whatever_an_older_count_says`.
 Replacing devices in one step, and revoking unused ones, moving the dark ones or enrolling behind the controllers' backs in an outage, were each right once on real processes.

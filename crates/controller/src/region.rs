@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nordlicht_core::message::census::Muster;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, Standing};
 use nordlicht_core::message::power::{Activations, Ffr, PowerMessage, Reach, Told};
 use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
@@ -192,7 +193,9 @@ impl Region {
         let (ran, revoked) = musters.fold((0, Some(0)), |(all_ran, all_revoked), (ran, revoked)| {
             (all_ran + ran, all_revoked.zip(revoked).map(|(all, one)| all + one))
         });
-        revoked.inspect(|seats| self.estimator.on_revoked(*seats));
+        if let Some(revoked) = revoked {
+            self.estimator.on_muster(Muster { ran, ended: self.ended.iter().map(|it| it.1).sum(), revoked });
+        }
         self.on_counted(ran);
     }
 

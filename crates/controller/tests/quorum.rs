@@ -1,9 +1,11 @@
 //! Which meters are enough for an estimate, after an enrolment or beside a dark island.
 
 use nordlicht_controller::estimator::Estimator;
-use nordlicht_core::ClusterTime;
+use nordlicht_core::census::Census;
+use nordlicht_core::message::census::{Claims, Muster, Return};
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::Panel;
+use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{MasterKey, Seat, phase_ms};
 
 /// One feeder on links without delay. All of its running meters vote, as those do that their relays have invited.
@@ -92,19 +94,65 @@ fn devices_that_leave_come_off_the_count_once_whatever_an_older_count_says() {
     for (before, enrolled, revoked, left) in
         [(80, 50, 30, 10), (80, 80, 30, 10), (80, 50, 0, 10), (40, 25, 15, 25), (80, 200, 0, 40)]
     {
+        let muster = Muster { ran: 0, ended: revoked.max(before - enrolled.min(before)), revoked };
         let mut region = Region::of(before, 40);
         let older = region.estimator.tally();
         region.enrol(enrolled);
         region.estimator.on_counted(40);
         for _ in 0..2 {
-            region.estimator.on_revoked(revoked);
+            region.estimator.on_muster(muster);
             region.estimator.on_tally(older);
         }
         let mut restarted = Region::of(enrolled, 0);
         restarted.estimator.on_tally(older);
-        restarted.estimator.on_revoked(revoked);
+        restarted.estimator.on_muster(muster);
         assert_eq!([region, restarted].map(|it| it.estimator.counted()), [Some(left); 2], "{enrolled}");
     }
+}
+
+/// The count of a region in which 40 of 80 have run, after each of these: the enrolled, and a muster's three numbers.
+fn counted_after(steps: &[[u32; 4]]) -> Option<u32> {
+    let mut region = Region::of(80, 40);
+    for &[enrolled, ran, ended, revoked] in steps {
+        region.enrol(enrolled);
+        region.estimator.on_muster(Muster { ran, ended, revoked });
+        region.estimator.on_counted(ran);
+    }
+    region.estimator.counted()
+}
+
+#[test]
+fn devices_that_have_moved_stay_in_the_count_until_they_are_known_to_have_left() {
+    let (move_34, revoke_unused) = ([80, 6, 34, 0], [40, 6, 74, 40]);
+    assert_eq!(counted_after(&[move_34, revoke_unused]), Some(40));
+    assert_eq!(counted_after(&[revoke_unused]), Some(40), "in one step");
+    assert_eq!(counted_after(&[move_34, [80, 40, 34, 0], [50, 10, 64, 30]]), Some(10), "they have greeted");
+    assert_eq!(counted_after(&[[50, 10, 30, 0]]), Some(10), "to another region");
+}
+
+#[test]
+fn a_revocation_waits_for_the_relay_that_knows_more_devices_unless_that_is_silent() {
+    let mut census = Census::default();
+    let mut muster_after = |ms: u32, relay: u16, ran, ended| {
+        let claims = Claims { muster: Muster { ran, ended, revoked: ended }, ..Claims::default() }.into();
+        let one = Return { register: relay.into(), round: ms, claims, ..Return::default() };
+        census.on_returns(Mono(1000 * u64::from(ms)), relay, [one]);
+        census.muster(0, 40)
+    };
+    assert_eq!(muster_after(1000, 0, 40, 0), (0, None));
+    assert_eq!(muster_after(1010, 1, 6, 40), (6, None));
+    assert_eq!(muster_after(2000, 1, 6, 40), (6, Some(40)));
+    assert_eq!(muster_after(2010, 0, 40, 40), (40, Some(40)));
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_moved_devices_stay_in_quorum() {
+    let moved_out_and_replaced = counted_after(&[[80, 10, 30, 0]]);
+    let moved_while_off_and_revoked = counted_after(&[[80, 10, 30, 0], [50, 10, 60, 30]]);
+    let counts = [moved_out_and_replaced, moved_while_off_and_revoked];
+    assert!(counts.iter().all(|it| *it <= Some(40)), "it has got worse: {counts:?}");
+    assert!(counts == [Some(10); 2], "known issue: 10 devices are left, and the quorum goes by {counts:?}");
 }
 
 #[test]

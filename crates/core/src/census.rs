@@ -115,9 +115,9 @@ impl Census {
     }
 
     /// The fewest of a feeder's enrolled devices that have run, if so many of its seats have ended. With it comes the number of
-    /// revoked seats, once a relay knows of just those ends.
+    /// revoked seats, once a relay knows of just those ends, and no other that is heard may know more devices.
     pub fn muster(&self, feeder: FeederId, ended: u32) -> (u32, Option<u32>) {
-        let all = || self.feeder(feeder).into_iter().flat_map(|it| &it.returns).map(|it| &it.claims);
+        let returns = self.feeder(feeder).map_or(&[][..], |it| &it.returns);
         let ran = |&Claims { seats, muster, .. }: &Claims| {
             if muster == Muster::default() {
                 seats
@@ -125,8 +125,11 @@ impl Census {
                 muster.ran.saturating_sub(ended.saturating_sub(muster.ended))
             }
         };
-        let revoked = all().find(|it| it.muster.ended == ended).map(|it| it.muster.revoked);
-        (all().map(ran).max().unwrap_or(0), revoked.or((ended == 0).then_some(0)))
+        let newest = returns.iter().map(|it| it.came).max().unwrap_or(Mono(0));
+        let musters = returns.iter().filter(|it| it.is_heard(newest)).map(|it| it.claims.muster);
+        let fullest = musters.max_by_key(|it| (it.ran, it.ended == ended));
+        let revoked = fullest.filter(|it| it.ended == ended).map(|it| it.revoked);
+        (returns.iter().map(|it| ran(&it.claims)).max().unwrap_or(0), revoked.or((ended == 0).then_some(0)))
     }
 
     /// Those that are needed most come first.

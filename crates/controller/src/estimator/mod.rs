@@ -14,7 +14,7 @@ mod suspects;
 use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::census::Tally;
+use nordlicht_core::message::census::{Muster, Tally};
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::{ALL_RANKS, NOMINAL_QUOTA, Panel, RESTING_QUOTA};
 use nordlicht_wire::{FeederId, MAX_HOLD_MS, WINDOW_MS};
@@ -134,10 +134,9 @@ impl Estimator {
         self.tally.devices = self.tally.devices.max(devices.min(enrolled));
     }
 
-    /// Takes the number of the region's seats that have been revoked. Any of their devices may have run, so follow it with
-    /// [`Self::on_counted`] of those that are known to be left.
-    pub fn on_revoked(&mut self, seats: u32) {
-        self.tally = self.tally.as_of(self.panel.members(ALL_RANKS), seats);
+    /// Takes the sum of the feeders' musters, once all are of its own roster. Only this takes devices off the count.
+    pub fn on_muster(&mut self, muster: Muster) {
+        self.tally = self.tally.as_of(self.panel.members(ALL_RANKS), muster);
     }
 
     /// Takes another controller's, or a saved one.
@@ -145,7 +144,9 @@ impl Estimator {
         if self.tally.devices == 0 {
             self.tally = other;
         }
-        self.on_counted(other.as_of(self.tally.enrolled, self.tally.revoked).devices);
+        let left = other.left_by(self.tally.enrolled, self.tally.revoked);
+        self.on_counted(other.devices.saturating_sub(left));
+        self.tally.moving = self.tally.moving.max(other.moving);
     }
 
     pub fn tally(&self) -> Tally {

@@ -201,9 +201,12 @@ pub struct Muster {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub devices: u32,
-    /// By these two, a later count can tell how many of them may have left.
+    /// Those among them that may have moved within the region, and have not greeted since. No relay knows their new seats.
+    pub moving: u32,
+    /// By these, a later count can tell how many of them may have left or moved.
     pub enrolled: u32,
     pub revoked: u32,
+    pub ended: u32,
 }
 
 /// Devices that wait about equally long.
@@ -253,10 +256,18 @@ impl Claims {
 }
 
 impl Tally {
-    /// Without all that may have left by then. A move within the region changes neither figure.
-    pub fn as_of(self, enrolled: u32, revoked: u32) -> Self {
-        let left = self.enrolled.saturating_sub(enrolled).max(revoked.saturating_sub(self.revoked));
-        Self { devices: self.devices.saturating_sub(left), enrolled, revoked }
+    /// How many may have left by then. A move within the region changes neither figure.
+    pub fn left_by(self, enrolled: u32, revoked: u32) -> u32 {
+        self.enrolled.saturating_sub(enrolled).max(revoked.saturating_sub(self.revoked))
+    }
+
+    /// Without all that may have left by the region's muster, unless they are known to have stayed or may only have moved.
+    pub fn as_of(self, enrolled: u32, Muster { ran, ended, revoked }: Muster) -> Self {
+        let left = self.left_by(enrolled, revoked);
+        let moved = ended.saturating_sub(self.ended).saturating_sub(left);
+        let moving = self.moving.saturating_add(moved).min(self.devices.saturating_sub(ran));
+        let devices = self.devices.saturating_sub(left).max(ran + moving).min(self.devices);
+        Self { devices, moving, enrolled, revoked, ended }
     }
 
     /// With no more than are enrolled. Those that it drops won't be taken off again.
@@ -266,6 +277,8 @@ impl Tally {
             devices: self.devices - dropped,
             enrolled: self.enrolled.saturating_sub(dropped).max(enrolled),
             revoked: self.revoked.saturating_add(dropped),
+            ended: self.ended.saturating_add(dropped),
+            ..self
         }
     }
 }

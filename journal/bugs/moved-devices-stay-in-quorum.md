@@ -1,0 +1,17 @@
+# moved-devices-stay-in-quorum
+
+**Open.** It is what [revoked-devices-stay-in-quorum](revoked-devices-stay-in-quorum.md) has left. A tester of that fix saw the first way once on real processes.
+
+**Shows:** 40 of 80 enrolled devices have run. The last 10 get no commands after either of these:
+
+- One enrolment moves 30 to another region, and adds 30 that don't run yet.
+- 30 are moved within the region while they are off, and are revoked before they have greeted.
+
+**Cause:** controllers have only each feeder's counts, and a seat doesn't say where its device came from. So the first looks like a move within the region in an outage, and the second like a revocation of devices that have never run.
+Neither of those may lower the quorum.
+
+**Tried:** taking the second for a revocation of devices that have run. That was [moved-off-devices-leave-quorum](moved-off-devices-leave-quorum.md), and commands from too few meters are worse than safe defaults.
+
+**Way out:** start more devices, or revoke those that have never run.
+
+**Test:** `known_moved_devices_stay_in_quorum`.
