@@ -1,6 +1,6 @@
 # moved-devices-stay-in-quorum
 
-**Open.** It is what [revoked-devices-stay-in-quorum](revoked-devices-stay-in-quorum.md) has left. A tester of that fix saw the first way once on real processes.
+**Open.** It is what [revoked-devices-stay-in-quorum](revoked-devices-stay-in-quorum.md) has left. Two testers showed the first way on real processes, and 0.5.0 has it too.
 
 **Shows:** 40 of 80 enrolled devices have run. The last 10 get no commands after either of these:
 
