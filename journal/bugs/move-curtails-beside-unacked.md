@@ -7,7 +7,9 @@ A revocation does the same, and so do four devices that are just switched off an
 
 **Promise:** control.md, a feeder gets relief only for a demand beyond 97% of its limit, and then stays between 80% and 100%.
 
-**Likely cause,** from the code alone: for a moment a load has devices that the census has dropped. `Uncounted::on_load` keeps that surplus in `silent`, so the four unacked devices pass for ones without a ticket, and count twice.
+**Cause:** for a moment a load has devices that the census has dropped. `Uncounted::on_load` keeps that surplus in `silent`, so the four unacked devices pass for ones without a ticket, and count twice.
 `Turnout::is_known` is then false, so no later load mends it.
 
-**Test:** the case of this name, and `move-curtails-beside-offline`.
+**Fix:** for two minutes after a seat has ended, that number falls with the devices that a load drops.
+
+**Tests:** the case of this name, and `move-curtails-beside-offline`. The tester saw both fail without the fix.

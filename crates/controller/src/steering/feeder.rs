@@ -184,6 +184,9 @@ impl Feeder {
             (push < 1.0).then_some(Newcomers { headroom_w, push })
         });
 
+        if let Some(last) = &self.heard {
+            self.turnout.uncounted.on_dropped(at, [&last.load, load]);
+        }
         if self.turnout.is_known(load) {
             self.turnout.uncounted.on_load(at, load, &self.turnout.claims);
         }

@@ -67,6 +67,15 @@ impl Uncounted {
         if now < self.departed.1 { self.departed.0 } else { 0 }
     }
 
+    /// Takes a load and the one before it. If that still had departed devices which the census had dropped, as many silent
+    /// ones have passed for being without a ticket.
+    pub fn on_dropped(&mut self, at: Mono, loads: [&Load; 2]) {
+        let [before, after] = loads.map(|it| it.devices + it.silent.devices);
+        if at < self.departed.1 {
+            self.silent = self.silent.saturating_sub(before.saturating_sub(after));
+        }
+    }
+
     /// It calls for no relief, but a push leaves room for it.
     pub fn perhaps_back_w(&self, now: Mono) -> [f32; 2] {
         if now < self.until { self.perhaps_back_w } else { [0.0; 2] }
