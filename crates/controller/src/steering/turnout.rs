@@ -256,9 +256,12 @@ impl Turnout {
         let quiet_w = (baseline_w - unacked_baseline_w) as f32 / (seats - unacked_seats).max(1) as f32;
         let off_w = (running - unacked).max(0.0) * quiet_w
             - (share(running) - share(unacked)).max(0.0) * (draw_w - feed_w);
-        [(0, off_w), (1, -off_w)].map(|(side, off_w)| {
-            let (told_w, last_w) = (told_w[side], last_w[side]);
-            (told_w + off_w).clamp(told_w.min(last_w), told_w.max(last_w))
+        // They may also be devices that are heard, beside silent ones that say nothing. A true fall shows in the census too.
+        let lacking_w = (baseline_w - load.power_w - load.quick.delivered_w - load.slow.delivered_w) as f32;
+        [0, 1].map(|side| {
+            let (sign, told_w, last_w) = (SIGNS[side], told_w[side], last_w[side]);
+            let word_w = (told_w + sign * off_w).clamp(told_w.min(last_w), told_w.max(last_w));
+            word_w.max(last_w.min(sign * lacking_w))
         })
     }
 
@@ -331,6 +334,17 @@ mod tests {
         assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
         let claims = Claims { steady_seats: 3, steady_baseline_w: 9000, ..claims };
         assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
+    }
+
+    #[test]
+    fn heard_devices_that_lack_acks_do_not_speak_for_silent_ones() {
+        let silent = Silent { devices: 6, draw_w: 42_000, ..Silent::default() };
+        let load = Load { devices: 10, silent, ..Load::default() };
+        let unheard_w = |baseline_w| {
+            let claims = Claims { seats: 16, baseline_w, unacked_seats: 6, ..Claims::default() };
+            Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0]
+        };
+        assert_eq!([unheard_w(42_000), unheard_w(0)], [42_000.0, 0.0]);
     }
 
     #[test]

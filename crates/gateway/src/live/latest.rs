@@ -114,6 +114,9 @@ impl Latest {
             !self.has_reading() || u64::from(self.time_ms.wrapping_sub(time_ms)) + head.time_ms > latest_ms;
         if is_newest && !values.is_carried {
             (self.reading, self.time_ms) = (reading, time_ms);
+        } else if !self.has_reading() {
+            // A new owner has nothing better. As from the log, its device is silent.
+            (self.reading, self.time_ms) = (reading, time_ms.wrapping_add_signed(-HEARD_MS));
         }
         Self { reading, time_ms, ..*self }
     }
