@@ -116,13 +116,6 @@ def causes_of_doubt(case: Case) -> list[Span]:
     spans = [(-NEVER, 0)]
     for f in (fault for fault in case.record.faults if fault.nodes):
         spans.append((f.at_us, f.at_us if f.until_us == NEVER and f.do in (*HALTS, "clock") else f.until_us))
-    # Cluster time steps forward when the first devices are heard after a power cut of all coordinators.
-    fleet = sum(part["devices"] for part in case.record.parts)
-    coordinators = [f"coordinator:{number}" for number in range(case.record.run["cluster"]["coordinators"])]
-    dark = [end for _, end, m in case.health.periods if all(m.under(node, "kill", "stop") for node in coordinators)]
-    for f in (fault for fault in case.record.faults if fault.do == "offline" and fault.devices >= fleet):
-        if any(f.at_us <= back < f.until_us for back in dark):
-            spans.append((f.until_us, f.until_us))
     restored = group((f for f in case.record.faults if f.disk == "old"), lambda f: f.at_us // SECOND).values()
     for faults in restored:
         if (

@@ -1,12 +1,14 @@
 # one-slow-battery-ends-following
 
-**Open. Found by** a tester of the fix of [carried-followers-hide-deaf](carried-followers-hide-deaf.md), by reading. No build with that fix has played the case.
+**Open. Found by** a tester of the fix of [carried-followers-hide-deaf](carried-followers-hide-deaf.md), by reading. The case then showed it.
 
 **Shows:** 21 batteries give a dispatch in full, beside 30 heat pumps that only report, every 5 s. One battery's meter refreshes once a second. The region is `not_following` for good.
-That was seen on the build before the fix of [carried-meters-end-following](carried-meters-end-following.md). The build between the two fixes is right, and so is 0.5.0.
+0.5.0 is right, since it carries nothing. It raises the same false alarm beside quick meters that only report.
 
 **Promise:** `docs/operate/runbook.md`: the mark means that the region gives the grid little.
 
 **Cause:** once any slow meter of the region offers reserve, `is_not_following` counts all carried readings against it.
+
+A window's totals don't say how many of its carried readings follow, or are of devices that could. Leaving them all out hid a region that truly didn't follow, which is worse than a false alarm.
 
 **Test:** the case of this name.

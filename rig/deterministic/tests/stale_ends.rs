@@ -77,16 +77,29 @@ fn after_a_blackout_from_which_a_gateway_stays_away() {
 }
 
 /// The time is behind until a device is heard. It then steps forward, and no node has yet vouched for the new windows.
-#[test]
-fn after_the_time_has_caught_up_with_a_blackout() {
-    (0..4).into_par_iter().for_each(|seed| {
+/// Gives the times of the marks that outlast the blackout, but for those in the first `spared` after the devices' return.
+fn stale_after_an_unwitnessed_blackout(spared: u64) -> Vec<(u64, u64)> {
+    let marks = (0..4).into_par_iter().flat_map_iter(|seed| {
         let (struck, back, heard) = (6000 * MS, 18_000 * MS, (23_000 + 60 * seed) * MS);
         let cut = Fault::Cut { from: Some(Party::Devices), to: None, delay: None };
         let faults = vec![(struck..back, Fault::Blackout), (back - 1000 * MS..heard, cut)];
         let mut times = stale_times(plan(faults, heard), seed, 200).unwrap();
-        times.retain(|at| *at >= back + WITHIN && !(heard..heard + 1500 * MS).contains(at));
-        assert!(times.is_empty(), "seed {seed}: stale at {times:?} µs");
+        times.retain(|at| *at >= back + WITHIN && !(heard..heard + spared).contains(at));
+        times.into_iter().map(move |at| (seed, at))
     });
+    marks.collect()
+}
+
+#[test]
+fn after_the_time_has_caught_up_with_a_blackout() {
+    assert_eq!(stale_after_an_unwitnessed_blackout(1500 * MS), []);
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_marks_follow_unwitnessed_blackout() {
+    let marks = stale_after_an_unwitnessed_blackout(0).len();
+    assert!(marks == 0, "known issue: {marks} looks were stale, over 3 s after the servers were back");
 }
 
 /// Two of five gateways are cut off from the other servers for 10 s. Gives the time for which windows then stay stale.

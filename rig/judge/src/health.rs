@@ -292,17 +292,6 @@ impl<'a> Health<'a> {
         })
     }
 
-    /// When cluster time steps forward: the whole fleet returns, and was away as the coordinators did from a power cut.
-    pub fn time_steps(&self) -> impl Iterator<Item = Micros> {
-        let is_dead = |fault: &Fault, node| halts(fault, node) && fault.action != "pause";
-        let dark = self.fewer_than(1, Role::Coordinator, |node| self.during(node, |it| is_dead(it, node)));
-        let fleet: u64 = self.run.feeders.iter().map(|it| u64::from(it.devices)).sum();
-        let away = self.faults().filter(move |it| it.action == "offline" && it.devices >= fleet).map(span);
-        away.filter(move |&(from, until)| dark.iter().any(|(_, back)| (from..until).contains(&back)))
-            .map(|(_, until)| until)
-            .filter(|until| *until != NEVER)
-    }
-
     /// A coordinator that is back with a damaged disk may not vote until the others have had a majority.
     fn catching_up(&self, node: Node, majority: usize) -> Spans {
         let others = Role::Coordinator.nodes(self.run).filter(|other| *other != node);

@@ -27,8 +27,7 @@ pub fn excused(health: &Health) -> Spans {
     let faults = health
         .faults()
         .filter(|it| strikes(it, "aggregator") || it.action == "clock" && strikes(it, "coordinator"));
-    let steps = health.time_steps().map(|at| (at, at + 1));
-    let causes: Spans = faults.map(lasts).chain(steps).chain([(DAWN, 0)]).collect();
+    let causes: Spans = faults.map(lasts).chain([(DAWN, 0)]).collect();
     causes
         .or(&health.no_saving)
         .or(&health.find_no_majority())

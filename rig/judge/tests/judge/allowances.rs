@@ -389,16 +389,6 @@ fn an_answer_may_be_stale_only_until_three_seconds_after_a_servers_fault() {
     assert_eq!(stale(&[for_good(&["aggregator:1"], 4000)]), needless);
     assert_eq!(stale(&[for_good(&["aggregator:1"], 4200)]), []);
     assert_eq!(stale(&[for_good(&["coordinator:0", "coordinator:1"], 1000)]), []);
-
-    // So it may once the time has stepped, when the first devices are heard after a blackout.
-    let blackout = fault("kill", &["coordinator"], 1000..2000);
-    let offline = |devices, ms| Fault { devices, ..fault("offline", &[], ms) };
-    assert_eq!(stale(&[blackout.clone(), offline(u64::MAX, 1500..4200)]), []);
-    for (devices, ms) in
-        [(u64::MAX, 1500..4000), (u64::MAX, 1500..7500), (u64::MAX, 2500..4200), (1, 1500..4200)]
-    {
-        assert_eq!(stale(&[blackout.clone(), offline(devices, ms)]), needless);
-    }
 }
 
 #[test]
