@@ -6,7 +6,7 @@ The demand stays the same, so nobody may be curtailed. Control: one file revokes
 import statistics
 import time
 
-from harness import Trace
+from harness import Deployment, Fleet, Trace
 
 from ..case import Stage, Wrong, case, verdict
 from ..steering import LIMIT_W, batteries, limit
@@ -14,13 +14,18 @@ from ..steering import LIMIT_W, batteries, limit
 OLD, NEW = range(15, 20), range(100, 105)
 
 
-@case
-def replaced_devices_curtail_feeder(stage: Stage) -> Wrong | None:
+def near_its_limit(stage: Stage) -> tuple[Deployment, Fleet]:
     cluster, fleet = stage.started([21], appliances=batteries(15, 900))
     fleet.appliances.update(zip([*OLD, *NEW], batteries(10, 900), strict=True))
     limit(cluster, fleet)
     fleet.switch_on(OLD)  # They get short tickets.
     fleet.collect(15)
+    return cluster, fleet
+
+
+@case
+def replaced_devices_curtail_feeder(stage: Stage) -> Wrong | None:
+    cluster, fleet = near_its_limit(stage)
     revoked, enrolled = [f"{it},,,revoke" for it in OLD], [f"{it},0,0,enrol" for it in NEW]
     for rows in [revoked, enrolled] if stage.control else [revoked + enrolled]:
         cluster.enrol_rows(rows)

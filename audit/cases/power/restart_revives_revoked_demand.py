@@ -10,17 +10,13 @@ from signal import SIGTERM
 from harness import Trace
 
 from ..case import Stage, Wrong, case, verdict
-from ..steering import LIMIT_W, batteries, limit
-from .replaced_devices_curtail_feeder import NEW, OLD
+from ..steering import LIMIT_W
+from .replaced_devices_curtail_feeder import NEW, OLD, near_its_limit
 
 
 @case
 def restart_revives_revoked_demand(stage: Stage) -> Wrong | None:
-    cluster, fleet = stage.started([21], appliances=batteries(15, 900))
-    fleet.appliances.update(zip([*OLD, *NEW], batteries(10, 900), strict=True))
-    limit(cluster, fleet)
-    fleet.switch_on(OLD)  # They get short tickets.
-    fleet.collect(15)
+    cluster, fleet = near_its_limit(stage)
     fleet.switch_off(OLD)
     cluster.enrol_rows([f"{it},,,revoke" for it in OLD] + [f"{it},0,0,enrol" for it in NEW])
     for controller in [] if stage.control else cluster.named("controller"):

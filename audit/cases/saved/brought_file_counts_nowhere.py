@@ -4,7 +4,6 @@ No window may be final without its acked readings. In the control, the disks com
 """
 
 import time
-from signal import SIGTERM
 
 from harness import Deployment, wait_for, within
 from harness.disks import Disk
@@ -12,6 +11,7 @@ from harness.procedures import back_up, first_minute, power_cut, restore
 from harness.readings import span, windows
 
 from ..case import Stage, Wrong, case, verdict
+from .late_disk_drops_memos import restart_without
 
 
 @case
@@ -22,11 +22,7 @@ def brought_file_counts_nowhere(stage: Stage) -> Wrong | None:
     disks = [Disk(cluster, name) for name in gateways]
     fleet = stage.start(cluster, 8)
     log = back_up(cluster)
-    cluster.end_nodes(SIGTERM, *gateways)
-    for disk in disks:
-        disk.unmount()
-    cluster.start_nodes(*gateways)
-    fleet.collect(25)
+    restart_without(disks, cluster, fleet)
     start, end = span(fleet.collect(15))
     power_cut(cluster, fleet, minute + 25)
     wait_for("sealed files", lambda: len(list(cluster.dir.glob("nodes/gateway-*/**/*.sealed"))) >= 2)

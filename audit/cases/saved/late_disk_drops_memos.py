@@ -38,6 +38,15 @@ def late_disk_frees_undone_seat(stage: Stage) -> Wrong | None:
     return judge_export(cluster, acked)
 
 
+def restart_without(disks: list[Disk], cluster: Deployment, fleet: Fleet) -> None:
+    gateways = cluster.named("gateway")
+    cluster.end_nodes(SIGTERM, *gateways)
+    for disk in disks:
+        disk.unmount()
+    cluster.start_nodes(*gateways)
+    fleet.collect(25)
+
+
 @contextmanager
 def undone(stage: Stage) -> Iterator[tuple[Deployment, Fleet]]:
     """A restore undoes what happens within."""
@@ -46,11 +55,7 @@ def undone(stage: Stage) -> Iterator[tuple[Deployment, Fleet]]:
     disks = [] if stage.control else [Disk(cluster, name) for name in gateways]
     fleet = stage.start(cluster, 4)
     log = back_up(cluster)
-    cluster.end_nodes(SIGTERM, *gateways)
-    for disk in disks:
-        disk.unmount()
-    cluster.start_nodes(*gateways)
-    fleet.collect(25)
+    restart_without(disks, cluster, fleet)
     yield cluster, fleet
     cluster.stop()
     for disk in disks:

@@ -6,10 +6,10 @@ gateways' disks.
 
 import os
 
-from harness import wait_for
+from harness import Deployment, Fleet, wait_for
 from harness.object_store import ObjectStore
 from harness.procedures import back_up, first_minute, power_cut, restore
-from harness.readings import sealed
+from harness.readings import Acked, sealed
 from harness.tools import attempt
 
 from ..case import Stage, Wrong, case
@@ -27,7 +27,8 @@ def forced_enrolment_unguards_the_next(stage: Stage) -> Wrong | None:
     return enrol_after_restore(stage, forced=["300,1,0,enrol"])
 
 
-def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
+def archived_after_backup(stage: Stage) -> tuple[Deployment, Fleet, ObjectStore, bytes, Acked]:
+    """A device is enrolled after a backup, and its readings are archived."""
     store, minute = ObjectStore(), first_minute()
     os.environ |= {"NORDLICHT_ARCHIVE_KEY_ID": "grid", "NORDLICHT_ARCHIVE_SECRET": "made-up"}
     table = f'[archive]\nurl = "{store.url}"\nafter_s = 0\n'
@@ -36,6 +37,11 @@ def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
     acked = run_first(cluster, fleet)
     power_cut(cluster, fleet, minute + 22)
     wait_for("the archive", lambda: store.named("readings-") and not sealed(cluster))
+    return cluster, fleet, store, log, acked
+
+
+def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
+    cluster, fleet, _, log, acked = archived_after_backup(stage)
     cluster.stop()
     for name in [] if stage.control else cluster.named("gateway"):
         cluster.wipe(name)
