@@ -18,6 +18,22 @@ Correcting the demand in the controller was the other option. The claims that it
 
 **Cost:** about 12 bytes to the copy for each report, which is one in 100 readings, and 8 bytes of its memory for each seat.
 
-**Left:** a copy that is under 20 s old lacks some reports.
-
 **Test:** the case `offline-in-failover-overloads-feeder`, and `an_inherited_report_gives_a_logged_reading_its_baseline_and_an_idle_device_its_headroom`.
+
+## Reports that were told only once
+
+**Showed:** the case failed now and then on a machine that stalled, at 110% or 125% for all 10 s.
+
+**Cause:** a copy was told only the reports that came from devices, each once. It lacked the others until their devices' next, up to 20 s later.
+
+- A new copy was told nothing of what its owner had or had inherited. With several cases on one core, a traced build showed it: the feeder moved twice in 100 ms, and the last owner had all eight offline devices without a report.
+- A copy with no readings yet counted as blank, and the sweep of each second dropped its reports. They came before the first commit in 4 of 16 crowded runs.
+  No sweep fell into that gap there. So it is only the likely cause of the first two failures, in which the feeder moved once.
+
+**Fix:** an owner tells all reports again when it has a new copy, when its copy has started again, and when it inherits any. One that hands over before it has done so tells its successor. A feeder with reports is not blank.
+
+**Cost:** 12 bytes for each seat with each move, for about 50,000 seats a second at most. It was not timed.
+
+**Left:** a copy lacks the reports of its owner's last second, those in a message that the link lost, and those that wait for their turn at that rate.
+
+**Test:** the three in `gateway/src/gateway/heritage.rs`. Each failed without the fix.

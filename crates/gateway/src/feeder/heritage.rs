@@ -3,6 +3,7 @@
 //! A device that has gone offline may still draw, so a load counts it for ten minutes. The owner tells its copy of all
 //! such seats, with their reports. What nobody has told a new owner, it reads from its log, which has only readings.
 //! So the copy is told each new report too, since any device may go offline in the move, or not notice it.
+//! A copy that is new, or has started again, is told all of them.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct Heritage {
     /// The beat on which an owner next tells its copy, and whether it last told of any seat.
     pub due: u64,
     pub has_told: bool,
+    /// Its partner may lack reports that are not new.
+    pub owes_all: bool,
 }
 
 impl Heritage {
@@ -50,6 +53,10 @@ impl Heritage {
         if now.since(self.told) >= REPORTS_LAST {
             self.reports = Vec::new();
         }
+    }
+
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
     }
 
     pub fn seats(&self) -> impl Iterator<Item = SilentSeat> {

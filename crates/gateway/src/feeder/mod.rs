@@ -139,10 +139,11 @@ pub struct Feeder {
 }
 
 impl Feeder {
-    /// This gateway has no intake for it, no readings, and nothing to tell. So it is with most.
+    /// This gateway has no intake for it, no readings or reports, and nothing to tell. So it is with most.
     fn is_blank(&self, now: Mono) -> bool {
         self.role.taking().is_none()
             && self.ledger.is_empty()
+            && !self.heritage.has_reports()
             && self.withheld.is_empty()
             && self.unshared.is_empty()
             && self.catching_up.is_over()

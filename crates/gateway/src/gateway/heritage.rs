@@ -18,6 +18,8 @@ const SEATS_A_SECOND: u64 = 100;
 const LONGEST_PAUSE_S: u64 = 8;
 /// Commits share the link. So all its feeders together take a second for so many, and a fifth of them at once at most.
 const ALL_SEATS_A_SECOND: u64 = 50_000;
+/// Reports that are told once more have as much of the link again. This is their part in one call.
+const REPEATED_AT_ONCE: usize = ALL_SEATS_A_SECOND as usize / 10;
 /// By then the devices that run have found a new owner. No ticket of one that went offline in the move has ended yet.
 const ARRIVING_BEATS: u64 = 3 * BEATS_A_SECOND;
 /// A search may pass over all windows of a ledger, so only so many begin in a beat.
@@ -32,7 +34,7 @@ impl Gateway {
     pub(super) fn pass_heritage(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         let silent: u64 =
             self.feeders.all_owned().map(|it| u64::from(it.intake.headrooms.silent_devices)).sum();
-        let mut room = ALL_SEATS_A_SECOND / 5;
+        let (mut room, mut repeated) = (ALL_SEATS_A_SECOND / 5, 0);
         for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
             heritage.expire(now);
             let (heir, is_owner) = (role.partner(), role.as_owner().is_some());
@@ -40,14 +42,22 @@ impl Gateway {
             if owned.table_revision.is_none() {
                 continue;
             }
-            if is_owner && heritage.seats().next().is_some() {
+            // One that hands over may have been the owner only since the last call. It may be the copy now, so it forgets nothing.
+            if (is_owner || heritage.owes_all) && heritage.seats().next().is_some() {
                 let told = heritage.seats().map(|it| (it.seat, Latest::from_words(it.latest)));
                 let seats = owned.intake.seats();
-                owned
+                heritage.owes_all |= owned
                     .intake
                     .headrooms
                     .inherit(told.filter(|(_, it)| it.is_silent(time) || !it.has_reading()), seats);
-                heritage.forget();
+                if is_owner {
+                    heritage.forget();
+                }
+            }
+            if heritage.owes_all && repeated < REPEATED_AT_ONCE {
+                repeated += owned.intake.headrooms.repeat_reports();
+                heritage.owes_all = false;
+                heritage.due = if is_owner { 0 } else { heritage.due };
             }
             let must_wait = room == 0 && is_owner && owned.intake.headrooms.silent_devices > 0;
             if self.rhythm.beats >= heritage.due && !must_wait {
@@ -66,11 +76,14 @@ impl Gateway {
         }
     }
 
-    /// For a gateway that has started again, and may still be the owner.
-    pub(super) fn return_heritage(&self, to: u16, out: &mut Outbox) {
-        for (id, Feeder { role, heritage, .. }) in self.feeders.iter() {
-            if heritage.seats().next().is_some() && role.partner().is_some_and(|(owner, _)| owner == to) {
-                tell(to, id, heritage.seats().collect(), out);
+    /// For a gateway that has started again, and may still be the owner or the copy.
+    pub(super) fn return_heritage(&mut self, to: u16, out: &mut Outbox) {
+        for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
+            if role.partner().is_some_and(|(partner, _)| partner == to) {
+                heritage.owes_all = true;
+                if heritage.seats().next().is_some() {
+                    tell(to, id, heritage.seats().collect(), out);
+                }
             }
         }
     }
@@ -87,5 +100,81 @@ impl Gateway {
         for (id, wanted) in due.take(SEARCHES_AT_ONCE).filter(|(_, wanted)| !wanted.is_empty()) {
             all.entry(id).or_default().silent = wanted;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use nordlicht_core::{Placement, Roster};
+    use nordlicht_wire::MasterKey;
+
+    use super::*;
+
+    const NOW: (Mono, ClusterTime) = (Mono(0), ClusterTime(1_800_000_000_000_000));
+
+    /// Gateway 0, which has the copy of gateway 1's feeder, and has been told the reports of two seats.
+    fn copy() -> Gateway {
+        let (me, (feeders, log)) = (Role::Gateway.node(0), Default::default());
+        let mut gateway = Gateway::new(me, Vec::new(), MasterKey([7; 32]), 0, feeders, log);
+        place(&mut gateway, 1, [1, 0]);
+        hear_of(&mut gateway, &[0, 1]);
+        gateway
+    }
+
+    fn place(gateway: &mut Gateway, epoch: u64, [owner, copy]: [u16; 2]) {
+        gateway.place(NOW, 0, Placement { epoch, owner, copy, relays: [0; 2] });
+        if let Some(owned) = gateway.feeders.taking(0) {
+            owned.intake.enrol(Roster::numbered(&[4], 1).table(0).unwrap(), &gateway.master);
+            owned.table_revision = Some(Default::default());
+        }
+    }
+
+    fn hear_of(gateway: &mut Gateway, seats: &[SeatId]) {
+        let seats = seats.iter().map(|&seat| SilentSeat { seat, latest: [3000, 0x101, 0, 0] }).collect();
+        gateway.feeders.of(0).heritage.on_told(NOW.0, seats);
+    }
+
+    /// Each gateway that it tells a second later, with each seat.
+    fn told(gateway: &mut Gateway) -> BTreeSet<(u16, SeatId)> {
+        let (mut out, mut all) = (Outbox::default(), BTreeSet::new());
+        gateway.rhythm.beats += BEATS_A_SECOND;
+        gateway.pass_heritage(NOW.0, NOW.1, &mut out);
+        for (to, message) in out.0 {
+            if let Message::Power(PowerMessage::Silent { seats, .. }) = message {
+                all.extend(seats.iter().map(|it| (to.index, it.seat)));
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn a_copy_that_is_new_or_has_started_again_is_told_every_report_once() {
+        let gateway = &mut copy();
+        place(gateway, 2, [0, 2]);
+        assert_eq!(told(gateway), [(2, 0), (2, 1)].into());
+        assert_eq!(told(gateway), [].into());
+        place(gateway, 3, [0, 3]);
+        assert_eq!(told(gateway), [(3, 0), (3, 1)].into());
+        gateway.return_heritage(3, &mut Outbox::default());
+        assert_eq!(told(gateway), [(3, 0), (3, 1)].into());
+        hear_of(gateway, &[2]);
+        assert!(told(gateway).contains(&(3, 2)));
+    }
+
+    #[test]
+    fn an_owner_that_hands_over_at_once_passes_on_the_reports_that_it_was_told() {
+        let gateway = &mut copy();
+        place(gateway, 2, [0, 2]);
+        place(gateway, 3, [2, 0]);
+        assert_eq!(told(gateway), [(2, 0), (2, 1)].into());
+    }
+
+    #[test]
+    fn a_copy_keeps_reports_that_come_before_the_first_commit() {
+        let gateway = &mut copy();
+        gateway.feeders.sweep(NOW.0);
+        assert_eq!(gateway.feeders.of(0).heritage.seats().count(), 2);
     }
 }

@@ -101,9 +101,12 @@ impl Gateway {
         self.seating.to_enrol = stale.map(|owned| owned.feeder).collect();
     }
 
-    fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
+    pub(super) fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
         let feeder = self.feeders.of(id);
         feeder.heritage.due = 0;
+        // A successor that was its copy has been told.
+        feeder.heritage.owes_all |=
+            feeder.role.partner().is_none_or(|(partner, _)| partner != placement.owner);
         if let Some((partner, _)) = feeder.role.partner() {
             feeder.cutoff.on_move(now);
             self.offers.withdraw(partner);

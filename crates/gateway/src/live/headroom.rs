@@ -115,17 +115,29 @@ impl Headrooms {
         untold.map(|seat| SilentSeat { seat, latest: self.seats[seat as usize].without_reading().words() })
     }
 
+    /// Has [`Self::take_reports`] return every report once more. Returns how many they are.
+    pub fn repeat_reports(&mut self) -> usize {
+        self.untold =
+            (0..).zip(&self.seats).filter(|(_, it)| it.has_report()).map(|(seat, _)| seat).collect();
+        self.untold.len()
+    }
+
     pub fn lacks(&self, seat: SeatId) -> bool {
         self.seats.get(seat as usize).is_none_or(|it| !it.has_reading())
     }
 
-    /// See [`Latest::inherit`]. The feeder has so many `seats`.
-    pub fn inherit(&mut self, others: impl Iterator<Item = (SeatId, Latest)>, seats: usize) {
+    /// See [`Latest::inherit`]. The feeder has so many `seats`. Returns whether any has gained a report.
+    pub fn inherit(&mut self, others: impl Iterator<Item = (SeatId, Latest)>, seats: usize) -> bool {
         self.make_room(seats);
+        let mut has_gained = false;
         for (seat, other) in others {
             self.dormant.wake([seat].into_iter());
-            self.seats.get_mut(seat as usize).into_iter().for_each(|it| it.inherit(other));
+            if let Some(latest) = self.seats.get_mut(seat as usize) {
+                has_gained |= other.has_report() && !latest.has_report();
+                latest.inherit(other);
+            }
         }
+        has_gained
     }
 
     #[inline(always)]

@@ -75,16 +75,20 @@ impl Latest {
 
     /// Takes what an earlier owner had of the seat, as far as it has nothing later.
     pub fn inherit(&mut self, other: Self) {
-        if self.unit_w() == 0 {
+        if !self.has_report() {
             (self.sides, self.report) = (other.sides, other.report);
         }
-        let is_logged = other.unit_w() == 0;
+        let is_logged = !other.has_report();
         if other.has_reading() && (!self.has_reading() || self.age_ms(other.time_ms) >= i32::from(is_logged))
         {
             // The log doesn't say which report a reading named. The last one is nearer the demand than a power under orders.
             let edition = if is_logged { self.report } else { other.reading } & EDITION;
             (self.reading, self.time_ms) = (other.reading & !EDITION | edition, other.time_ms);
         }
+    }
+
+    pub fn has_report(&self) -> bool {
+        self.unit_w() != 0
     }
 
     pub fn is_silent(&self, now: ClusterTime) -> bool {
