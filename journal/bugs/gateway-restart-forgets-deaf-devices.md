@@ -16,3 +16,6 @@
 **Left:** if both start again at once, the reports are lost as before.
 
 **Test:** the case `gateway-restart-forgets-deaf-devices`.
+
+**Lead:** the case was wrong once on crowded cores, with a debug build: short for 5.1 s, at 68%. The controllers changed places ten times in that run, which may be the cause.
+But the copy also returns its reports only for the first `Doubt` of a boot (`return_heritage` in `gateway/src/gateway/copy.rs`), and its link to the gateway may still be down then. Neither has been shown.
