@@ -2,7 +2,7 @@
 
 A model that wrote none of the changes read every test, case, judge, checker, model and promise that was changed or deleted from ef7695e7 to e0d00e1d. It didn't run them.
 
-**No drill's scenario has changed, and no bound of a fault test that passed at ef7695e7 has been widened.** Of twelve objections, seven are met, and [five stand](#objections).
+**No drill's scenario has changed, and no bound of a fault test that passed at ef7695e7 has been widened.** Of twelve objections, seven were met then, and [the other five](#objections) have been [since](last-fixes-verdict.md).
 
 ## Looser
 
@@ -74,15 +74,13 @@ These are new since ef7695e7, and were eased or dropped after they were written:
 |---|---|---|
 | 1 | A revoked device that gets no prompt had no test, and was not listed | Met. The old test is back as `known_unprompted_device_stops_late`, and the bug is open |
 | 2 | Seed 13941 ends its overload late, and was in no test | Met. It and three more are an open bug, in `known_later_seeds_miss_tolerances` |
-| 3 | An unintended change of format passes `audit/roll` in silence | **Stands** |
+| 3 | An unintended change of format passes `audit/roll` in silence | Met. It fails unless the changelog names that format |
 | 4 | P32 lacked the exception of `median_partial` | Met. It now speaks only of meters with a new reading, which were the only ones in a window of 0.5.0 |
 | 5 | Three cases of carried readings were deleted | Met. They are back. No drill has a carried reading yet |
 | 6 | The promise that a retry gets the first answer was weakened | Met. It is back, and the bug is open, with a case |
 | 7 | The bound of 16,384 moves has no proof | Met. It is an open bug, with a case |
 | 8 | Only the manual had changed for the way back to 0.5.0 | Met. It is an open bug, without a test |
-| 9 | After a restore without the gateways' disks, later enrolments can give readings to a wrong device unforced | **Stands.** It has no test, and is not among the known issues |
-| 10 | The rest of [new-controller-lowers-quorum](../bugs/new-controller-lowers-quorum.md) is listed as a limit, not as a bug | **Stands** |
-| 11 | The README no longer says that a heatwave leaves readings unacked, but its case still takes those for the known issue | **Stands** |
-| 12 | `known_later_seeds_miss_tolerances` has no bound, so those seeds can get worse unseen | **Stands** |
-
-The last three came too late for their authors to answer.
+| 9 | After a restore without the gateways' disks, later enrolments can give readings to a wrong device unforced | Met. It is [fixed](../bugs/forced-enrolment-unguards-the-next.md), with a case |
+| 10 | The rest of [new-controller-lowers-quorum](../bugs/new-controller-lowers-quorum.md) is listed as a limit, not as a bug | Met. Part is fixed, and [the rest](../bugs/lost-count-lowers-quorum.md) is an open bug, with a case |
+| 11 | The README no longer says that a heatwave leaves readings unacked, but its case still takes those for the known issue | Met. The README says it again |
+| 12 | `known_later_seeds_miss_tolerances` has no bound, so those seeds can get worse unseen | Met. It allows 2.2 s and 6% |
