@@ -113,7 +113,6 @@ Not tried: a stand-in's retention with drains or a full disk, streams across lea
 
 ## The core, at 3783b093
 
-- The case `offline-in-failover-overloads-feeder` showed its old 125% in CI and in one replay, and passed the next 6 runs with that change. Not traced. An owner tells its copy each report only once, so a copy that missed the first ones would explain it. See gateway/src/live/headroom.rs, `take_reports`.
 - A relieved feeder was over its limit for 2.4 s while devices were cut from their relays. Not repeated: with up to half of 20 cut it took 1.3 s, and in the model up to 2.1 s with devices that lag. With 14 cut, the region lacked its quorum of votes.
 - A feeder was at 121% for 0.3 s when all gateways returned. Seen once.
 - Commands stopped for 5 s after both controllers were paused for 0.5 s. Seen once, in a stalled run.

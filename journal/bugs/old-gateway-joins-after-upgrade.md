@@ -8,6 +8,6 @@
 
 **Fix:** from then on, the heartbeats of a gateway or aggregator that reports 0.5.0 don't count. It shows as down and gets no work, and the coordinators' logs say why.
 
-**Not covered:** such an aggregator still answers requests that are sent to it.
+**Not covered:** such an aggregator still answers requests that are sent to it. The case of this name shows that, with a binary of 0.5.0.
 
 **Test:** `a_gateway_that_goes_back_to_0_5_after_the_upgrade_counts_as_down`. It has not been run without the fix, nor with a binary of 0.5.0.

@@ -31,22 +31,32 @@ def many_undone_moves_double_readings(stage: Stage) -> Wrong | None:
     return play(stage, staggered=False, further=16_384)
 
 
-def play(stage: Stage, staggered: bool, further: int = 0) -> Wrong | None:
+@case
+def many_undone_moves_refuse_backlogs(stage: Stage) -> Wrong | None:
+    """The same, with a device that stays but is offline from before the moves. In the control it is online."""
+    return play(stage, staggered=False, further=16_384, offline=not stage.control)
+
+
+def play(stage: Stage, staggered: bool, further: int = 0, offline: bool = False) -> Wrong | None:
     moved = [] if stage.control else list(range(10))
     sites = {"gateway": (0, 1, 2, 0, 1) if staggered else (0, 1, 2)}
     cluster = Deployment.init(stage.binary, stage.folder, [20, 20 + further], sites=sites)
     fleet = stage.start(cluster, 40)
     time.sleep(1)
     backup, start = back_up(cluster), min(fleet.saved[0])
+    sound = fleet.delay_s
+    if offline:
+        fleet.delay_s = lambda device, port: None if device == 10 else 0
     if moved:
         cluster.enrol(moved, 1, 0, "move")
     if further:
         time.sleep(3)
         cluster.enrol(list(range(40, 40 + further)), 0, 0, "move")
     time.sleep(6)
-    fleet.collect(5)
+    if not offline:
+        fleet.collect(5)
     late = list(pair(cluster, 1)) if staggered else []
-    fleet.muted, sound = cluster.gateway_ports(), fleet.delay_s
+    fleet.muted = cluster.gateway_ports()
     fleet.delay_s = lambda device, port: None if further and device == 10 else 0
     time.sleep(1)
     stop_all(cluster)
