@@ -342,3 +342,21 @@ Two failed, for [a late window](bugs/window-late-between-two-aggregators.md) and
 Of the four that now passed, only `crawl` had got a fix. So the other three may fail again.
 
 `audit/upgrade` passed from 0.5.0 to d89293bf.
+
+## At 98ed80b7
+
+All 156 drills were played once on a release build, each on three or four cores of its own. One change of the gateways came later.
+
+| Outcome | Drills |
+|---|---|
+| 109 passed, and so did their audits | |
+| The audit found a late window | `catching-up-beats`, for [its known issue](bugs/window-late-between-two-aggregators.md) |
+| The fleet didn't become steady, as region 0 stayed partial or stale | `roster-cold-start`. It is not traced |
+| 45 were void. All were safe, but 8 were not live, and many were late | `9101`, `bare-majority`, `double-blackout`, `flood-after-dark`, `giant-offline`, `island-faults`, `late-holder`, `members-few-left`, `members-one-feeder-left`, `mute-relay-direct`, `owners-after-dark`, `owners-cut`, `owners-flapping`, `owners-full-disk`, `owners-in-turn`, `owners-site-split`, `readdress-one-relay`, `relays-after-dark`, `relays-and-concentrators`, `relays-both-restart`, `relays-direct`, `relays-few-powered`, `relays-new-controller`, `relays-no-concentrators`, `relays-one-by-one`, `relays-without-coordinators`, `restore-starts-stopped`, `retention-of-the-past`, `reversal-unheard`, `roster-unreachable`, `selectors`, `site-flaps`, `site-lost-after-dark`, `site-lost-direct`, `site-lost-in-a-ramp`, `site-paused`, `sites-in-turn`, `slow-controller`, `slow-hello`, `spare-relay`, `substations`, `supplement-old-disk`, `supplement-torn-disk`, `third-copy-dropped`, `waves` |
+
+Most of the void ones, and the one that didn't start, fell into minutes in which the host withheld 5 to 12% of the processor time. The simulator was then 60 to 120 ms late in the three that we looked at.
+
+The steering's 10,000 seeds passed on that code. `cargo test --locked` passed on two cores at 81c3d423, in 50 minutes.
+
+At 81c3d423, the 155 first scripts of the bugs of 0.5.0 were played four at a time on two cores. 145 were right. Of the ten others, six were right on a core each, and one showed [crowded-orders-starve](bugs/crowded-orders-starve.md).
+The last three need more cores.

@@ -37,7 +37,5 @@ Every bug that left [the page of limits](../../docs/known-issues.md) is in the R
 | 1 | Both judges and the promise were changed to excuse [marks after a blackout](../bugs/marks-follow-unwitnessed-blackout.md), with no attempt at a fix | Met. They are as they were, and the bug is open, with a test |
 | 2 | The fix of [storm-long-on-one-copy](../bugs/storm-long-on-one-copy.md) covers only time without readings. Older readings that exist still stay on one copy | Met as a limit, not fixed. They wait for `repair_after_s`, as sealed files did in 0.5.0 |
 | 3 | Refused backlogs after many undone moves, and 10 minutes that stay `stale` after an undone enrolment, were not in the README | Met. Both are listed |
-| 4 | Three open bugs have no test: [many-undone-moves-refuse-backlogs](../bugs/many-undone-moves-refuse-backlogs.md), [missed-token-rotations-lock-node](../bugs/missed-token-rotations-lock-node.md) and the rest of [old-gateway-joins-after-upgrade](../bugs/old-gateway-joins-after-upgrade.md) | **Stands.** The README says so |
+| 4 | Three open bugs have no test: [many-undone-moves-refuse-backlogs](../bugs/many-undone-moves-refuse-backlogs.md), [missed-token-rotations-lock-node](../bugs/missed-token-rotations-lock-node.md) and the rest of [old-gateway-joins-after-upgrade](../bugs/old-gateway-joins-after-upgrade.md) | Each has had a case since, which is right with `--control`. The reader has not seen those |
 | 5 | [failover-forgets-slow-meters](../bugs/failover-forgets-slow-meters.md) counts as fixed, but its case was wrong in 1 of 11 runs since, for a cause that is not proven | **Stands** |
-
-The last two came too late for their authors to answer.
