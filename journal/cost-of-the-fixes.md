@@ -95,3 +95,16 @@ The pause's loads differ too much to rank the builds. In these runs a gateway's 
 | A gateway's ns for a reading | 369, 310, 298 | 339, 312, 317 |
 | A controller's | 26, 24, 23 | 28, 26, 27 |
 | CPU-seconds withheld | 28, 1, 3 | 16, 1, 2 |
+
+**With the last fixes** (98ed80b7), the host withheld so much processor time that only one run of each build passed. One change of the gateways came later, and is not timed.
+
+| Figure | 0.5.0 | 98ed80b7 |
+|---|---|---|
+| Verdict | Void, pass, not live | Void and not live twice, pass |
+| CPU-seconds withheld | 81, 27, 183 | 368, 486, 27 |
+| Loop p99, ms. The raw one is the same | 78.7, 64.8, 93.9 | 88.2, 91.8, 67.9 |
+| Ack p99, s | 11.9, 4.9, 32.6 | 25.8, 19.9, 4.2 |
+| Million readings left unacked | 0 | 25, 77, 0 |
+| Million readings a CPU-second | 1.68, 2.15, 1.74 | 1.59, 1.24, 2.06 |
+
+The two passes lost the same time to the host. In them the fixes cost 4% of the readings a core serves, and 3 ms of the loop. The two collapses lost at least twice as much time as any run of 0.5.0, so they don't rank the builds.

@@ -163,3 +163,11 @@ Each was seen once or only read, and has no test.
 ## Saved readings, in the third fixes
 
 - After a restore, an old snapshot of a gateway's disk passes for whole if it is later than the backup. If the other holder is then removed, what the two saved after the snapshot may be in no loss. Read. See coordinator/src/catalogue/gateways.rs, `Start::new`.
+
+## The last check of 0.5.1
+
+These were seen while the host withheld 5 to 50% of the processor time, and are not traced.
+
+- The case `slow-devices-throttled` was wrong in two runs: a feeder that can't overload was held at 34% and 64% of the activation.
+- In the agent's test of refreshes, the inverter that doesn't keep its timer was saved as following. A restarted agent offers it until an activation has shown that.
+- `roster-cold-start` never became steady, since region 0 stayed partial or stale for a minute.
