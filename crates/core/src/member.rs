@@ -252,7 +252,7 @@ impl Member {
             gateway: report.gateway.take(),
             aggregator: report.aggregator.clone(),
             disk_failed: report.disk_failed,
-            version: report.version,
+            version: crate::release(),
             ..Report::default()
         };
         if self.me.role == Role::Relay {

@@ -17,7 +17,7 @@ use crate::link::{Links, Receiver};
 use crate::{NodeConfig, RealDisk};
 
 /// Raise it when any role stores something that the release before would misread.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const FORMAT_PREFIX: &str = "owner.format-";
 
 const ASK_EVERY: Duration = Duration::from_millis(50);

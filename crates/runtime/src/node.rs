@@ -267,12 +267,7 @@ impl Handle {
         report.has_gone_back = self.last_version.iter().any(|last| last.has_gone_back());
         crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
         report.device_keys = self.device_keys;
-        report.version = [
-            env!("CARGO_PKG_VERSION_MAJOR"),
-            env!("CARGO_PKG_VERSION_MINOR"),
-            env!("CARGO_PKG_VERSION_PATCH"),
-        ]
-        .map(|part| part.parse().expect("cargo gives numbers"));
+        report.version = nordlicht_core::release();
         report.pid = Some(std::process::id());
     }
 }

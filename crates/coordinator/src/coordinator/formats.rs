@@ -1,5 +1,4 @@
-//! When the log goes on to a newer [`Format`]. A coordinator can't read the entries of one that it doesn't know.
-//! Gateways and aggregators likewise wait for each other before a block has what release 0.5.0 can't read.
+//! When the log goes on to a newer [`Format`]: once every node that stores data runs a release that knows the format.
 
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
 
@@ -7,59 +6,52 @@ use super::background::Background;
 use super::{COMPLAIN_EVERY, Coordinator};
 use crate::state::{Cluster, Command, Format};
 
-/// The first release that reads carried readings.
-const READS_CARRIED: [u16; 3] = [0, 5, 1];
-
-fn is_reader(node: NodeId) -> bool {
-    matches!(node.role, Role::Gateway | Role::Aggregator)
-}
+/// The first release that knows [`Format::NEWEST`].
+const FIRST_OF_NEWEST: [u16; 3] = [0, 6, 0];
 
 impl<B: Background> Coordinator<B> {
     pub fn format(&self) -> Format {
         self.state.format
     }
 
-    /// That of a founding or a restore. It goes by those that take part, since the others may be gone for good.
+    /// The format of a founding or a restore. Only the coordinators that take part count, since the others may be gone.
     pub(super) fn first_format(&self, now: Mono) -> Format {
         self.peers.least_format(now).filter(|_| self.hears_majority(now)).unwrap_or(Format::SHARED)
     }
 
-    /// A running cluster waits for all. One that is away may come back with its old release, and be needed.
+    /// A running cluster waits for all nodes. A node that is away may come back with its old release, and be needed.
     pub(super) fn upgrade(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
-        let coordinators = cluster.map.with_role(Role::Coordinator);
-        match coordinators.map(|(node, _)| (self.peers.format(now, node.index), node)).min() {
-            Some((Some(format), _)) if format > self.state.format => {
-                self.insist(now, self.term, Command::Upgrade(format), out)
-            }
-            Some((None, node)) if self.state.format < Format::NEWEST && now >= self.next_complaint => {
+        if self.state.format == Format::NEWEST {
+            return;
+        }
+        match cluster.map.nodes.keys().find(|node| !self.knows_newest_format(now, **node)) {
+            None => self.insist(now, self.term, Command::Upgrade(Format::NEWEST), out),
+            Some(node) if now >= self.next_complaint => {
                 self.next_complaint = now + COMPLAIN_EVERY;
-                tracing::warn!("the rules of this release wait for {node}; start it, or remove it");
+                tracing::warn!("the rules of this release wait for {node}; upgrade it, or remove it");
             }
-            _ => {}
+            Some(_) => {}
         }
     }
 
-    /// Whether it has gone back to a release that can't read every block. It then counts as down.
+    fn knows_newest_format(&self, now: Mono, node: NodeId) -> bool {
+        match node.role {
+            Role::Coordinator => self.peers.format(now, node.index) == Some(Format::NEWEST),
+            Role::Gateway | Role::Aggregator => self.releases.get(&node) >= Some(&FIRST_OF_NEWEST),
+            _ => true,
+        }
+    }
+
+    /// Whether a gateway or aggregator has gone back to a release that doesn't know the log's rules. The node then counts as down.
     pub(super) fn is_outdated(&self, node: NodeId) -> bool {
-        self.state.additions.readers_upgraded
-            && is_reader(node)
-            && self.releases.get(&node).is_some_and(|it| *it < READS_CARRIED)
+        self.state.format == Format::NEWEST
+            && matches!(node.role, Role::Gateway | Role::Aggregator)
+            && self.releases.get(&node).is_some_and(|release| *release < FIRST_OF_NEWEST)
     }
 
     pub(super) fn note_release(&mut self, node: NodeId, release: [u16; 3]) {
         if self.releases.insert(node, release) != Some(release) && self.is_outdated(node) {
-            tracing::warn!("{node} has a release that can't read all readings, and gets no work; upgrade it");
-        }
-    }
-
-    /// Only after the log has gone on, since until then a node may go back.
-    pub(super) fn upgrade_readers(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
-        let mut readers = cluster.map.nodes.keys().filter(|it| is_reader(**it));
-        if self.state.format >= Format::V5
-            && !self.state.additions.readers_upgraded
-            && readers.all(|node| self.releases.get(node) >= Some(&READS_CARRIED))
-        {
-            self.insist(now, self.term, Command::ReadersUpgraded, out);
+            tracing::warn!("{node} has an older release than the cluster, and gets no work; upgrade it");
         }
     }
 }

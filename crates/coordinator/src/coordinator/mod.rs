@@ -492,7 +492,6 @@ impl<B: Background> Coordinator<B> {
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
         self.upgrade(now, cluster, out);
-        self.upgrade_readers(now, cluster, out);
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
             self.insist(now, voters.version, step, out);
         }

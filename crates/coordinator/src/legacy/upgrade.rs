@@ -24,6 +24,13 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
         state.date_earlier_orders();
         to_format_5(state, version);
     }
+    if from < Format::V6 && format >= Format::V6 {
+        to_format_6(state);
+    }
+}
+
+fn to_format_6(state: &mut State) {
+    state.additions.readers_upgraded = true;
 }
 
 fn to_format_5(state: &mut State, _version: u64) {

@@ -16,7 +16,7 @@ use super::{Outcomes, State};
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
 /// A release that changes a rule, adds a kind of entry or adds to the state needs one of its own. Coordinators of two
-/// releases keep to the older's, and go on to the newer's by an entry of the log once all of them know it.
+/// releases keep to the older format. An entry of the log begins the newer one, once no node of the older release stores data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     #[default]
@@ -25,12 +25,13 @@ pub enum Format {
     V3,
     V4,
     V5,
+    V6,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::V5;
-    /// That of the oldest release that can run beside this one.
-    pub const SHARED: Self = Self::V4;
+    pub const NEWEST: Self = Self::V6;
+    /// The format of the oldest release that can run beside this one.
+    pub const SHARED: Self = Self::V5;
 
     pub const fn number(self) -> u32 {
         self as u32 + 1
@@ -57,7 +58,7 @@ pub struct Additions {
 }
 
 impl State {
-    /// As a snapshot has it. Replicas compare these bytes, so in format 4 they are those of release 0.5.0.
+    /// The bytes of a snapshot. Replicas compare them, so in each format they are those of the release that began it.
     pub fn encode<W: Write>(&self, out: W) -> W {
         let mut out = postcard::to_io(self, out).expect("plain data always encodes");
         if self.format >= Format::V5 {

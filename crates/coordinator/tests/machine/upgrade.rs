@@ -110,13 +110,13 @@ fn a_new_cluster_is_founded_by_the_newest_rules_though_a_founder_is_away() {
     assert_eq!(world.state.format, Format::NEWEST);
 }
 
-/// Two coordinators of this release start on a log of format 4.
+/// Two coordinators of this release start on a log of format 5.
 fn two_upgraded(restore: Option<Restore>) -> World {
     let founding = founding(3, 2, 3, 2);
     let mut world = World::start(founding.clone());
     founding.nodes.keys().for_each(|node| world.kill(*node));
-    world.state = Arc::default();
-    world.commit(&Command::Upgrade(Format::V4));
+    (world.state, world.aggregators_report) = (Arc::default(), true);
+    world.commit(&Command::Upgrade(Format::V5));
     world.commit(&Command::Found { founding: founding.clone(), at: ClusterTime(WALL_US), follows: false });
     founding
         .nodes
@@ -130,18 +130,21 @@ fn two_upgraded(restore: Option<Restore>) -> World {
 }
 
 #[test]
-fn the_new_rules_wait_until_every_coordinator_runs_and_knows_them() {
+fn the_new_rules_wait_until_every_node_that_stores_data_runs_and_knows_them() {
     let mut world = two_upgraded(None);
-    assert_eq!(world.state.format, Format::V4);
-    world.of_0_5.insert(2);
-    world.boot(Role::Coordinator.node(2));
-    world.run(3000);
-    assert_eq!(world.state.format, Format::V4);
-    assert_eq!(world.state.encode(Vec::new()), postcard::to_stdvec(&*world.state).unwrap());
-    world.of_0_5.clear();
-    world.boot(Role::Coordinator.node(2));
-    world.run(1000);
+    assert_eq!(world.state.format, Format::V5);
+    let last = [Role::Coordinator.node(2), Role::Aggregator.node(0), Role::Gateway.node(1)];
+    world.outdated.extend(last);
+    world.run(2000);
+    for node in last {
+        world.boot(Role::Coordinator.node(2));
+        world.run(3000);
+        assert_eq!(world.state.format, Format::V5, "before {node}");
+        world.outdated.remove(&node);
+    }
+    world.run(2000);
     assert_eq!(world.state.format, Format::NEWEST);
+    assert!(world.members[&Role::Gateway.node(0)].is_upgraded());
     let snapshot = world.state.encode(Vec::new());
     assert_eq!(State::decode(&snapshot).unwrap().encode(Vec::new()), snapshot);
 }
@@ -185,29 +188,10 @@ fn a_log_of_format_4_refuses_the_orders_that_0_5_did_and_no_others() {
 }
 
 #[test]
-fn gateways_wait_for_every_reader_of_blocks_to_be_upgraded_and_no_restart_undoes_that() {
-    let founding = founding(3, 2, 3, 2);
-    let (mut world, gateway) = (World::start(founding.clone()), Role::Gateway.node(0));
-    let readers = founding.nodes.keys().filter(|it| matches!(it.role, Role::Gateway | Role::Aggregator));
-    for node in readers {
-        assert!(!world.members[&gateway].is_upgraded(), "before {node}");
-        world.upgraded.push(*node);
-        world.run(2000);
-    }
-    assert!(world.members[&gateway].is_upgraded());
-
-    founding.nodes.keys().for_each(|node| world.kill(*node));
-    founding.nodes.keys().filter(|it| **it != Role::Gateway.node(1)).for_each(|node| world.boot(*node));
-    world.run(8000);
-    assert!(world.members[&gateway].is_upgraded());
-}
-
-#[test]
-fn a_gateway_that_goes_back_to_0_5_after_the_upgrade_counts_as_down() {
-    let founding = founding(3, 2, 3, 2);
-    let (mut world, gateway) = (World::start(founding.clone()), Role::Gateway.node(0));
+fn a_gateway_that_goes_back_after_the_upgrade_counts_as_down() {
+    let (mut world, gateway) = (World::start(founding(3, 2, 3, 2)), Role::Gateway.node(0));
     for is_upgraded in [true, false, true] {
-        world.upgraded = founding.nodes.keys().copied().filter(|it| is_upgraded || *it != gateway).collect();
+        world.outdated = (!is_upgraded).then_some(gateway).into_iter().collect();
         world.boot(gateway);
         world.run(8000);
         assert_eq!(world.map().nodes[&gateway].state == nordlicht_core::NodeState::Up, is_upgraded);

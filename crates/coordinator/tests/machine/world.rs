@@ -81,10 +81,10 @@ pub struct World {
     pub cut_off: BTreeSet<u16>,
     /// Coordinators that apply no entry.
     pub lagging: BTreeSet<u16>,
-    /// Coordinators that send the others only the two kinds of message that release 0.5.0 has.
-    pub of_0_5: BTreeSet<u16>,
-    /// The other nodes that name a later release in their reports.
-    pub upgraded: Vec<NodeId>,
+    /// Nodes that pass for the release before this one.
+    pub outdated: BTreeSet<NodeId>,
+    /// Whether aggregators send reports, which name their release.
+    pub aggregators_report: bool,
     /// All that aggregators have been told of requests.
     pub replies: Vec<Result<Reply, Refusal>>,
     /// The map versions that nodes say they had before their start.
@@ -129,8 +129,8 @@ impl World {
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
             lagging: BTreeSet::new(),
-            of_0_5: BTreeSet::new(),
-            upgraded: Vec::new(),
+            outdated: BTreeSet::new(),
+            aggregators_report: false,
             replies: Vec::new(),
             saved_versions: BTreeMap::new(),
             wall_steps_s: [0; 3],
@@ -280,15 +280,14 @@ impl World {
                     member.pass_on_device_clocks(now, clock_report);
                 }
                 member.tick(now, &mut out);
-                let version = if self.upgraded.contains(&node) { [0, 5, 1] } else { [0; 3] };
                 if let Some(map) = member.map().filter(|_| {
                     node.role == Role::Gateway && member.report_due(now) && self.unreporting != Some(node)
                 }) {
                     let gateway = Some(self.report(node.index, map, member.roster().unwrap()));
-                    member.report(now, Report { gateway, version, ..Report::default() }, &mut out);
-                } else if self.upgraded.contains(&node) && node.role == Role::Aggregator {
+                    member.report(now, Report { gateway, ..Report::default() }, &mut out);
+                } else if self.aggregators_report && node.role == Role::Aggregator {
                     let aggregator = Some(Default::default());
-                    member.report(now, Report { aggregator, version, ..Report::default() }, &mut out);
+                    member.report(now, Report { aggregator, ..Report::default() }, &mut out);
                 }
                 self.members.insert(node, member);
                 self.send(node, out);
@@ -356,10 +355,17 @@ impl World {
             if let Message::Member(MemberMessage::Heartbeat(beat)) = &mut message {
                 beat.saved_version = self.saved_versions.get(&from).copied().unwrap_or(0);
             }
-            if matches!(&message, Message::Member(MemberMessage::Peer(bytes)) if bytes[0] > 1)
-                && self.of_0_5.contains(&from.index)
-            {
-                continue;
+            match &mut message {
+                // The kind of message that names the newest format.
+                Message::Member(MemberMessage::Peer(bytes))
+                    if bytes[0] == 2 && self.outdated.contains(&from) =>
+                {
+                    continue;
+                }
+                Message::Member(MemberMessage::Report(report)) if self.outdated.contains(&from) => {
+                    report.version = [0, 5, 1];
+                }
+                _ => {}
             }
             let (now, mut replies) = (Mono(self.now), Outbox::default());
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {

@@ -30,7 +30,7 @@ fn mount(path: &Path, names: impl IntoIterator<Item = impl AsRef<Path>>) -> Path
 fn every_role_refuses_a_later_format_and_changes_nothing() {
     let cluster = Cluster::new();
     for config in OTHERS.into_iter().chain([COORDINATOR]).map(|id| cluster.config(id)) {
-        for name in ["owner.format-5", "owner.format-10", ".unsynced-1"] {
+        for name in ["owner.format-6", "owner.format-10", ".unsynced-1"] {
             fs::write(config.data.join(name), "").unwrap();
         }
         let before = files(&config.data);
@@ -47,7 +47,7 @@ fn a_folder_names_its_format_as_earlier_releases_refuse_it() {
         let (data, _node) = (cluster.dir.data_path(id), cluster.start(id));
         // Up to 0.5.0, any second name with this beginning is a stranger's.
         assert_eq!(files(&data).keys().filter(|name| name.starts_with("owner.")).count(), 2);
-        assert!(data.join("owner.format-5").exists());
+        assert!(data.join("owner.format-6").exists());
     }
 }
 

@@ -56,7 +56,7 @@ impl Inner {
     }
 
     fn raise_format(&mut self, format: Format) {
-        if format > Format::SHARED && format.number() > self.contents.format {
+        if format > Format::V4 && format.number() > self.contents.format {
             self.record(Record::Format(format.number()));
         }
     }
