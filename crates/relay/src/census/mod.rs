@@ -335,6 +335,8 @@ impl Census {
             | CensusMessage::Named { .. }
             | CensusMessage::BriefAsk(_)
             | CensusMessage::BriefAnswer(_)
+            | CensusMessage::Read { .. }
+            | CensusMessage::Excerpts { .. }
             | CensusMessage::Stores { .. } => {}
         }
         None
