@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::loads::LoadList;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
@@ -171,10 +172,17 @@ impl Aggregator {
             }
             (Role::Gateway, Message::Control(ControlMessage::Loads { region, loads })) => {
                 self.loads.on_datagram(from);
-                self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, &loads));
+                self.on_loads(region, &LoadList::Joined(loads));
+            }
+            (Role::Gateway, Message::Control(ControlMessage::UnjoinedLoads { region, loads })) => {
+                self.loads.on_datagram(from);
+                self.on_loads(region, &LoadList::Unjoined(loads));
             }
             (Role::Gateway, Message::Control(ControlMessage::StreamedLoads { region, loads })) => {
-                self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, &loads));
+                self.on_loads(region, &LoadList::Joined(loads));
+            }
+            (Role::Gateway, Message::Control(ControlMessage::StreamedUnjoinedLoads { region, loads })) => {
+                self.on_loads(region, &LoadList::Unjoined(loads));
             }
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
                 self.on_publish(now, from, publish);
@@ -343,6 +351,10 @@ impl Aggregator {
             self.access.on_report((now, time), (self.me, from), &report, map);
         }
         self.cluster.on_report(now, from, report);
+    }
+
+    fn on_loads(&mut self, region: RegionId, loads: &LoadList) {
+        self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, loads));
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.

@@ -4,10 +4,9 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use nordlicht_core::loads::Tenure;
-use nordlicht_core::message::control::{ControlMessage, Load};
-use nordlicht_core::message::packed::Packed;
-use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
+use nordlicht_core::loads::{LoadList, Tenure};
+use nordlicht_core::message::control::Load;
+use nordlicht_core::{ClusterMap, Mono, Outbox, Role};
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -34,7 +33,7 @@ impl Owners {
     }
 
     /// The loads of the feeders that their sender owns.
-    fn sift(&mut self, map: &ClusterMap, loads: &Packed<Load>) -> Vec<Load> {
+    fn sift(&mut self, map: &ClusterMap, loads: &LoadList) -> Vec<Load> {
         let (mut loads, sender) = loads.unpack();
         loads.retain(|load| sender.is_none_or(|sender| self.admits(map, load.feeder, sender)));
         loads
@@ -47,12 +46,12 @@ impl Controller {
         now: Mono,
         from: Role,
         id: RegionId,
-        loads: &Packed<Load>,
+        loads: &LoadList,
         out: &mut Outbox,
     ) {
         let (Some(time), Some(map)) = (self.member.sure_time(now), self.member.map()) else { return };
         let Some(region) = self.regions.get_mut(&id) else { return };
-        let Some(first) = loads.iter().next() else { return };
+        let Some(first) = loads.first() else { return };
         if from == Role::Aggregator {
             let age = Duration::from_micros(time.0.saturating_sub(first.time.0));
             region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
@@ -68,7 +67,7 @@ impl Controller {
         }
         for (rival, regions) in self.fitness.uninformed() {
             if from == Role::Aggregator && regions.contains(&id) {
-                out.send(rival, Message::Control(ControlMessage::Loads { region: id, loads: loads.clone() }));
+                out.send(rival, loads.message(id));
             }
         }
     }
@@ -76,6 +75,7 @@ impl Controller {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::message::packed::Packed;
     use nordlicht_core::settings::Droop;
     use nordlicht_core::{Placement, Settings};
 
@@ -94,7 +94,7 @@ mod tests {
         let mut owners = Owners::default();
         let mut is_taken = |map: ClusterMap, map_version, gateway| {
             let lists = Packed::with_trailer([Load::default()], &Tenure { map_version, gateway });
-            !owners.sift(&map, &lists[0]).is_empty()
+            !owners.sift(&map, &LoadList::Joined(lists[0].clone())).is_empty()
         };
         assert!(is_taken(map(5, 0), 3, 0), "an owner needs no new map");
         assert!(is_taken(map(5, 0), 6, 1) && !is_taken(map(5, 0), 5, 0));

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::homes::Homes;
-use nordlicht_core::message::control::{ControlMessage, Load};
-use nordlicht_core::message::packed::Packed;
+use nordlicht_core::loads::LoadList;
+use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox};
 use nordlicht_wire::RegionId;
 
@@ -37,14 +37,13 @@ impl LoadForwarder {
         }
     }
 
-    pub fn on_loads(&mut self, map: &ClusterMap, region: RegionId, loads: &Packed<Load>) {
+    pub fn on_loads(&mut self, map: &ClusterMap, region: RegionId, loads: &LoadList) {
         if self.controllers.0 != map.version {
             let (homes, regions) = (Homes::of(map), 0..map.settings.regions.len() as RegionId);
             self.controllers = (map.version, regions.map(|region| homes.controllers(region)).collect());
         }
         for &controller in self.controllers.1.get(usize::from(region)).into_iter().flatten() {
-            self.waiting
-                .send(controller, Message::Control(ControlMessage::Loads { region, loads: loads.clone() }));
+            self.waiting.send(controller, loads.message(region));
         }
     }
 

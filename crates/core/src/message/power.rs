@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::control::Load;
 use crate::ClusterTime;
+use crate::loads::legacy::UnjoinedLoad;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
@@ -19,14 +20,16 @@ pub enum PowerMessage {
     Repeated { region: RegionId, windows: Range<Window>, feeders: Vec<FeederPower> },
     /// A region's holder to its standbys, with each command.
     Told(Box<(Told, Activations)>),
-    /// The same, a few times a second: what it has learned that a standby which has just started can't know.
-    Learned { region: RegionId, feeders: Vec<Learned> },
+    /// [`Self::Learned`] from a controller of 0.5.1.
+    UnjoinedLearned { region: RegionId, feeders: Vec<(UnjoinedLoad, [f32; 2])> },
     /// Gateway to gateway: all of a feeder's silent seats, for whoever owns it next.
     Silent { feeder: FeederId, seats: Vec<SilentSeat> },
     /// A region's holder to its aggregators, with each command.
     Reach { region: RegionId, time: ClusterTime, reach: Reach },
     /// A region's holder to its standbys, as often as `Learned`.
     Unseen { region: RegionId, feeders: Vec<Unseen> },
+    /// A region's holder to its standbys, a few times a second: what a standby that has just started can't know.
+    Learned { region: RegionId, feeders: Vec<Learned> },
 }
 
 impl PowerMessage {
@@ -36,6 +39,7 @@ impl PowerMessage {
             | Self::Repeat { .. }
             | Self::Repeated { .. }
             | Self::Learned { .. }
+            | Self::UnjoinedLearned { .. }
             | Self::Unseen { .. }
             | Self::Silent { .. }
             | Self::Reach { .. } => Lane::Bulk,

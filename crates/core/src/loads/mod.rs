@@ -1,10 +1,14 @@
-//! How feeders' loads leave a gateway.
+//! How feeders' loads leave a gateway, and reach the controllers.
+
+pub mod join;
+pub mod legacy;
 
 use std::collections::BTreeMap;
 
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
+use self::legacy::UnjoinedLoad;
 use crate::message::control::{ControlMessage, Load};
 use crate::message::packed::Packed;
 use crate::{Message, NodeId, Outbox};
@@ -17,6 +21,48 @@ pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
 pub struct Tenure {
     pub map_version: u64,
     pub gateway: u16,
+}
+
+/// A list of one gateway's loads, of either release. Aggregators and controllers pass it on as it came.
+#[derive(Clone, Debug)]
+pub enum LoadList {
+    Joined(Packed<Load>),
+    Unjoined(Packed<UnjoinedLoad>),
+}
+
+impl LoadList {
+    /// The loads, and the tenure of their gateway.
+    pub fn unpack(&self) -> (Vec<Load>, Option<Tenure>) {
+        match self {
+            Self::Joined(loads) => loads.unpack(),
+            Self::Unjoined(loads) => {
+                let (loads, tenure) = loads.unpack();
+                (loads.into_iter().map(Load::from).collect(), tenure)
+            }
+        }
+    }
+
+    pub fn first(&self) -> Option<Load> {
+        match self {
+            Self::Joined(loads) => loads.iter().next(),
+            Self::Unjoined(loads) => loads.iter().next().map(Load::from),
+        }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Joined(loads) => loads.bytes(),
+            Self::Unjoined(loads) => loads.bytes(),
+        }
+    }
+
+    /// The datagram that passes the list on.
+    pub fn message(&self, region: RegionId) -> Message {
+        Message::Control(match self.clone() {
+            Self::Joined(loads) => ControlMessage::Loads { region, loads },
+            Self::Unjoined(loads) => ControlMessage::UnjoinedLoads { region, loads },
+        })
+    }
 }
 
 /// Of `all`, which have their regions, those for a node with these `regions`.
@@ -53,7 +99,7 @@ mod tests {
     use super::*;
     use crate::ClusterTime;
     use crate::message::Lane;
-    use crate::message::control::{Holding, Silent};
+    use crate::message::control::{Holding, Joined, Part, Silent};
     use crate::message::power::Headroom;
 
     #[test]
@@ -62,6 +108,7 @@ mod tests {
         let (watts, devices) = (1 << 54, u32::MAX);
         let headroom = Headroom { up_w: watts, down_w: watts };
         let holding = Holding { headroom, outdated: headroom, delivered_w: watts, moved: headroom };
+        let part = Part { seats: devices, headroom, demand_w: [watts; 2] };
         let load = Load {
             feeder: u16::MAX,
             time: ClusterTime(u64::MAX),
@@ -81,6 +128,23 @@ mod tests {
                 unsure: devices,
                 awaited: devices,
                 overdue: devices,
+            },
+            joined: Joined {
+                is_whole: true,
+                is_unjoined: false,
+                seats: devices,
+                counted: headroom,
+                claimed_w: [watts; 2],
+                unclaimed_w: [watts; 2],
+                oversized_w: [watts; 2],
+                voters: devices,
+                unsure: headroom,
+                unsure_delivered_w: watts,
+                fading_w: watts,
+                awaited: devices,
+                telling: part,
+                quiet: part,
+                gone: part,
             },
         };
         let tenure = Tenure { map_version: u64::MAX, gateway: u16::MAX };
