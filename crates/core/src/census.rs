@@ -4,7 +4,7 @@
 //! belongs to one start of one relay, and to a fixed set of one region's feeders. A command names rolls, each up to a
 //! number, and only a device with such a ticket pushes.
 //!
-//! **Invariant:** [`Census::of`] has the claim of every good ticket that [`Census::counted`] names. It holds whatever
+//! **Invariant:** [`Census::most`] has the claim of every good ticket that [`Census::counted`] names. It holds whatever
 //! was lost or is old, since each return says which tickets it covers, and a roll is named only as far as the returns
 //! of all its feeders cover it. A feeder's two relays copy each other's claims, so one return is enough for a feeder.
 //!
@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 
 use crate::Mono;
 use crate::message::census::{Claims, Cover, Covers, Kept, Muster, Return};
+use crate::message::power::Headroom;
 
 /// A relay whose last return of a feeder is so much older than the other's is passed over.
 const SILENCE: Duration = Duration::from_millis(350);
@@ -103,7 +104,13 @@ fn covered_by_all<'a>(covers: impl Iterator<Item = &'a Cover>) -> Vec<Cover> {
 }
 
 impl Census {
-    /// At least what the feeder's counted devices can push with.
+    /// At least what can push on the feeder. Size a push by this.
+    pub fn most(&self, feeder: FeederId) -> Headroom {
+        let claims = self.of(feeder);
+        [claims.total(), claims.departing].into_iter().sum()
+    }
+
+    /// The claims of the feeder's counted devices, each at least once.
     pub fn of(&self, feeder: FeederId) -> Claims {
         self.feeder(feeder).map_or_else(Claims::default, |it| *it.sum.as_deref().unwrap_or(&it.fullest))
     }

@@ -110,7 +110,7 @@ impl Relay {
             {
                 self.detours.extend(detours)
             }
-            (Role::Relay | Role::Controller, Message::Census(message))
+            (Role::Relay | Role::Controller | Role::Gateway, Message::Census(message))
                 if self.member.time_for_devices(now).is_some() && self.member.roster().is_some() =>
             {
                 self.census.push((from, message))

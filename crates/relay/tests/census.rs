@@ -1,5 +1,8 @@
 //! Three relays and a controller count devices that claim, lapse and reboot, while messages are lost and relays fail.
 
+#[path = "census/readers.rs"]
+mod readers;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -42,6 +45,8 @@ struct World {
     loss: f64,
     delay_ms: u64,
     relays_are_apart: bool,
+    /// The relays drop what a relay of 0.5.1 doesn't know.
+    lacks_excerpts: bool,
     /// Whether the controller passes their messages on. One of 0.5.0 doesn't.
     forwards: bool,
     /// What each relay last said of the energy up.
@@ -98,6 +103,7 @@ impl World {
             loss: 0.0,
             delay_ms: 0,
             relays_are_apart: false,
+            lacks_excerpts: false,
             forwards: false,
             stores: Default::default(),
             without_streams: None,
@@ -158,7 +164,9 @@ impl World {
                 self.stores[usize::from(from.index)] = stores[0];
                 continue;
             }
-            if !self.forwards && matches!(message, CensusMessage::Via { .. }) {
+            if !self.forwards && matches!(message, CensusMessage::Via { .. })
+                || self.lacks_excerpts && matches!(message, CensusMessage::Read { .. })
+            {
                 continue;
             }
             if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == from.role) {
@@ -252,6 +260,18 @@ fn nothing_dips_or_counts_twice_through_restarts_a_death_a_replacement_and_lost_
         world.holds(80_000);
         world.loss = 0.05;
         world.holds(30_000);
+    }
+}
+
+#[test]
+fn nor_does_it_while_relays_are_upgraded_or_put_back() {
+    let mut world = World { lacks_excerpts: true, ..World::new(1, &SIZES) };
+    world.run(400);
+    for relay in [0, 1, 2, 1, 0] {
+        world.holds(25_000);
+        world.start(relay);
+        world.holds(500);
+        world.lacks_excerpts ^= true;
     }
 }
 
@@ -576,12 +596,61 @@ fn a_moved_device_counts_on_its_old_feeder_while_it_says_that_no_welcome_comes()
     }
 }
 
+/// No relay can tell whether its welcome has arrived. If not, the device pushes on by its old ticket. If so, a dispatch that
+/// counted on the device twice would fall short.
 #[test]
-#[ignore = "known issue"]
-fn known_moved_device_pushes_uncounted() {
-    let counted_w = after_a_lost_welcome().0.run(400)[0].1;
-    assert!(counted_w >= 11_000, "it has got worse");
-    assert!(counted_w == 12_000, "known issue: until its next hello arrives, it is not counted");
+fn a_moved_device_bounds_its_old_feeders_push_until_its_ticket_ends_and_is_sold_only_once() {
+    for has_arrived in [false, true] {
+        let mut world = after_a_lost_welcome().0;
+        for step in 0..3100 {
+            let pushes_w = world.step()[0].0 + 1000 * i64::from(!has_arrived && world.now < Mono(60_000_000));
+            assert!(pushes_w <= world.controller.most(0).up_w, "at {:?}", world.now);
+            let sold_w: i64 = (0..3).map(|feeder| world.controller.once(feeder).total().up_w).sum();
+            assert!(sold_w == 36_000 || !(20..2900).contains(&step), "{sold_w} W at {:?}", world.now);
+            // Each relay learns it from the other.
+            if step == 100 || step == 200 {
+                world.start(step / 200);
+            }
+        }
+        assert_eq!(world.controller.most(0).up_w, 11_000);
+    }
+}
+
+#[test]
+fn a_moved_device_frees_its_room_as_soon_as_it_says_that_it_is_joining() {
+    let mut world = after_a_lost_welcome().0;
+    for (counter, is_joining, most_w) in [(9, false, 12_000), (11, true, 11_000), (13, false, 11_000)] {
+        let hello = Hello { boot: 1, counter, is_joining, ..Hello::default() };
+        world.relays[1].as_mut().unwrap().on_hello(world.now, Seat { feeder: 1, index: 12 }, &hello, false);
+        world.run(400);
+        assert_eq!(world.controller.most(0).up_w, most_w);
+    }
+}
+
+#[test]
+fn the_demand_of_silent_devices_is_told_for_ten_minutes_through_restarts_unless_their_seats_end() {
+    let mut world = World::new(17, &SIZES);
+    for (index, baseline_w) in [(0, 700), (1, -500), (2, 40), (3, 3)] {
+        world.devices[index].hello.claim.baseline_w = baseline_w;
+    }
+    world.run(1000);
+    world.devices[..4].iter_mut().for_each(|it| it.is_on = false);
+    let lapsed_after = |world: &mut World, ms| {
+        world.run(ms);
+        world.controller.once(0).lapsed_w
+    };
+    assert_eq!(lapsed_after(&mut world, 58_000), [0, 0]);
+    assert_eq!(lapsed_after(&mut world, 3000), [743, 500]);
+    for relay in [0, 1] {
+        world.start(relay);
+        assert_eq!(lapsed_after(&mut world, 70_000), [743, 500]);
+    }
+    world.end_seats(&[(2, false)]);
+    world.configure();
+    world.devices[3].is_on = true;
+    assert_eq!(lapsed_after(&mut world, 1500), [700, 500]);
+    assert_eq!(lapsed_after(&mut world, 395_000), [700, 500]);
+    assert_eq!(lapsed_after(&mut world, 3000), [0, 0]);
 }
 
 #[test]

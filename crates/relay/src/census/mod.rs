@@ -1,14 +1,17 @@
 //! A relay's part of the [census](nordlicht_core::census): it gives tickets for claims, copies the claims that each
-//! feeder's other relay has taken, and sends the sums to the controllers.
+//! feeder's other relay has taken, sends the sums to the controllers, and lets gateways read the claims.
 
+mod readers;
 mod register;
 mod rolls;
+mod seat;
+mod sums;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use nordlicht_core::message::census::{CensusMessage, Entry};
+use nordlicht_core::message::census::{Ask, CensusMessage, Entry, Excerpt};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::settings::LIMIT_TARGET;
@@ -16,6 +19,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outb
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
 use rustc_hash::FxHashMap;
 
+use self::readers::{Readers, Request};
 use self::register::Register;
 use self::rolls::Rolls;
 
@@ -66,6 +70,8 @@ struct Partner {
     next_ask: Mono,
     /// The asks since its last direct answer.
     unanswered: u32,
+    /// Whether that answer was an excerpt. A relay of 0.5.1 sends none.
+    sends_excerpts: bool,
 }
 
 /// In the order of regions and ids, so that a round walks through memory once.
@@ -106,6 +112,7 @@ pub struct Census {
     leaving: FxHashMap<DeviceId, Seat>,
     newcomers: Vec<(DeviceId, Seat)>,
     partners: BTreeMap<u16, Partner>,
+    readers: Readers,
     /// That of tickets on tight feeders, and on the others that have watts to give.
     short_life_s: [u32; 2],
     /// They last 13 years.
@@ -141,6 +148,7 @@ impl Census {
             leaving,
             newcomers: Vec::new(),
             partners,
+            readers: Readers::default(),
             short_life_s,
             rounds: 0,
             next_round: Mono(0),
@@ -171,7 +179,7 @@ impl Census {
             register.rank = rank;
             let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
             let (enrolled, settings) = (roll.open(), &map.settings);
-            register.set_most_w(belief::most_w(settings, id, enrolled));
+            register.set_rating_w(belief::most_w(settings, id, enrolled));
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
             let has_watts = settings.schedules.from(roll.region, ClusterTime(0)).next().is_some()
@@ -197,8 +205,7 @@ impl Census {
             self.rolls.insert(region, rolls);
         }
         let partner = |relay| {
-            let unanswered = self.partners.get(&relay).map_or(0, |it| it.unanswered);
-            (relay, Partner { unanswered, ..Partner::default() })
+            (relay, Partner { next_ask: Mono(0), ..self.partners.remove(&relay).unwrap_or_default() })
         };
         self.partners = self.feeders.all.iter().filter_map(|it| it.partner).map(partner).collect();
         self.choose_life();
@@ -224,16 +231,15 @@ impl Census {
         }
     }
 
-    /// Ends a device's claim on a former seat, unless that is this one.
+    /// Notes that a device has left its former seat, unless that is this one.
     fn leave(&mut self, now: Mono, hello: &Hello, seat: Option<Seat>) {
-        let Hello { device, boot, counter, missed, .. } = *hello;
+        let Hello { device, boot, counter, missed, is_joining, .. } = *hello;
         if let Some(former) = self.leaving.remove(&device).filter(|former| Some(*former) != seat)
             && let Some(feeder) = self.feeders.get_mut(former.feeder)
         {
             self.leaving.extend(feeder.register.has_ticket(former.index).then_some((device, former)));
-            let entry =
-                Entry { seat: former.index, device, hello: (boot, counter), missed, ..Entry::default() };
-            feeder.register.enter(now, entry);
+            let (seat, hello) = (former.index, (boot, counter));
+            feeder.register.enter(now, Entry { seat, device, hello, missed, is_joining, ..Entry::default() });
         }
     }
 
@@ -241,11 +247,21 @@ impl Census {
     /// claim that is beyond belief, so that device doesn't push. One that `may_rest` gets a long one, unless room is short.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello, may_rest: bool) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
-        let entry = Entry { device, hello: (boot, counter), missed, ..Entry::default() };
+        let entry = Entry {
+            seat: seat.index,
+            device,
+            hello: (boot, counter),
+            claim: Some(claim),
+            missed,
+            lacks_acks,
+            is_steady,
+            is_joining,
+            life_ms: 0,
+        };
         self.leave(now, hello, Some(seat));
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
-        let (id, most_w) = (feeder.id, feeder.register.most_w());
+        let (id, most_w) = (feeder.id, feeder.register.rating_w());
         if !belief::allows(most_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
             self.disbelieved += 1;
             if now >= self.next_warning {
@@ -254,6 +270,7 @@ impl Census {
                     "device {device} gets no orders, since it claims over {most_w} W. Check its units, or raise the limit of feeder {id}"
                 );
             }
+            feeder.register.enter(now, entry);
             return None;
         }
         let longest_s = if may_rest { LONG_LIFE_S } else { USUAL_LIFE_S };
@@ -262,10 +279,8 @@ impl Census {
             [_, life_s] if feeder.has_watts => life_s.min(longest_s),
             _ => longest_s,
         };
-        let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
-        feeder
-            .register
-            .enter(now, Entry { seat, claim, lacks_acks, is_steady, is_joining, life_ms, ..entry });
+        let life_ms = 1000 * life_s + DRIFT_MS;
+        feeder.register.enter(now, Entry { life_ms, ..entry });
         let rolls = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
         let (roll, number) = rolls.give(feeder.id, now + Duration::from_millis(life_ms.into()));
         Some(Ticket { roll, number, life_s: life_s as u8 })
@@ -292,9 +307,25 @@ impl Census {
                 });
                 return send_each(from, Packed::lists(asks), CensusMessage::BriefAsk, out);
             }
+            (Role::Gateway, CensusMessage::Read { asked, feeders }) => {
+                return self.readers.add(Request { gateway: from, asked, feeders });
+            }
+            (Role::Relay, CensusMessage::Read { asked, feeders }) => {
+                let feeders = self.excerpts(now, &feeders, &mut { ENTRIES_PER_ANSWER });
+                Some(CensusMessage::Excerpts { asked, feeders })
+            }
+            (Role::Relay, CensusMessage::Excerpts { feeders, .. }) => {
+                return self.on_excerpts(now, from.index, feeders);
+            }
             (Role::Relay, message) => {
-                if matches!(message, CensusMessage::Answer(_)) {
-                    self.partners.entry(from.index).and_modify(|it| it.unanswered = 0);
+                if let (CensusMessage::Answer(_), Some(partner)) =
+                    (&message, self.partners.get_mut(&from.index))
+                {
+                    if partner.sends_excerpts && partner.unanswered < UNANSWERED_ASKS {
+                        // It repeats the excerpts that came just before, and would skip the lapsed seats behind those.
+                        return;
+                    }
+                    (partner.unanswered, partner.sends_excerpts) = (0, false);
                 }
                 self.answer(now, from.index, message)
             }
@@ -308,6 +339,34 @@ impl Census {
         let feeder = self.feeders.get_mut(id)?;
         self.rolls[&feeder.region].cover(&mut feeder.register);
         Some(&feeder.register)
+    }
+
+    /// What a reader lacks, as far as there is `room`. Feeders that are nearly up to date come first, so that the whole
+    /// copy of one holds up no other.
+    fn excerpts(&mut self, now: Mono, asked: &[Ask], room: &mut usize) -> Vec<Excerpt> {
+        let known = asked.iter().filter_map(|ask| Some((self.covered(ask.feeder)?.unread(ask), *ask)));
+        let mut known = Vec::from_iter(known);
+        known.sort_by_key(|(unread, _)| *unread);
+        let excerpt = |(_, ask): (u64, Ask)| {
+            let Feeder { register, partner, .. } = self.feeders.get_mut(ask.feeder)?;
+            let excerpt = register.excerpt(now, ask, room);
+            Some(Excerpt { is_copied: excerpt.is_copied || partner.is_none(), ..excerpt })
+        };
+        known.into_iter().filter_map(excerpt).collect()
+    }
+
+    fn on_excerpts(&mut self, now: Mono, relay: u16, excerpts: Vec<Excerpt>) {
+        if let Some(partner) = self.partners.get_mut(&relay) {
+            (partner.unanswered, partner.sends_excerpts) = (0, true);
+            if excerpts.iter().any(|it| it.covers.is_none()) {
+                partner.next_ask = now;
+            }
+        }
+        for excerpt in excerpts {
+            if let Some(feeder) = self.feeders.get_mut(excerpt.feeder) {
+                feeder.register.on_excerpt(now, excerpt, &mut self.newcomers);
+            }
+        }
     }
 
     fn answer(&mut self, now: Mono, relay: u16, message: CensusMessage) -> Option<CensusMessage> {
@@ -342,10 +401,12 @@ impl Census {
         None
     }
 
-    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+    fn ask_partners(&mut self, now: Mono, out: &mut Outbox) {
         for (&relay, partner) in self.partners.iter_mut().filter(|(_, it)| now >= it.next_ask) {
             let mut shared = self.feeders.all.iter().filter(|it| it.partner == Some(relay));
-            let ask = CensusMessage::Ask(shared.clone().map(|it| it.register.ask()).collect());
+            let feeders = Vec::from_iter(shared.clone().map(|it| it.register.ask()));
+            let ask = CensusMessage::Ask(feeders.clone());
+            out.send(Role::Relay.node(relay), Message::Census(CensusMessage::Read { asked: now, feeders }));
             if partner.unanswered >= UNANSWERED_ASKS {
                 let asks = shared.clone().filter(|it| it.register.is_copied).map(|it| it.register.ask());
                 send_each(Role::Relay.node(relay), Packed::lists(asks), CensusMessage::BriefAsk, out);
@@ -356,9 +417,25 @@ impl Census {
             {
                 out.send(controllers[place], Message::Census(ask.via(relay)));
             }
-            out.send(Role::Relay.node(relay), Message::Census(ask));
-            *partner = Partner { next_ask: now + ROUND, unanswered: partner.unanswered + 1 };
+            if !partner.sends_excerpts || partner.unanswered >= UNANSWERED_ASKS {
+                out.send(Role::Relay.node(relay), Message::Census(ask));
+            }
+            (partner.next_ask, partner.unanswered) = (now + ROUND, partner.unanswered + 1);
         }
+    }
+
+    fn serve_gateways(&mut self, now: Mono, out: &mut Outbox) {
+        let mut readers = std::mem::take(&mut self.readers);
+        readers.serve(now, |Request { gateway, asked, feeders }, room| {
+            let feeders = self.excerpts(now, &feeders, room);
+            out.send(gateway, Message::Census(CensusMessage::Excerpts { asked, feeders }));
+        });
+        self.readers = readers;
+    }
+
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.ask_partners(now, out);
+        self.serve_gateways(now, out);
         if now < self.next_round {
             return;
         }
@@ -368,7 +445,7 @@ impl Census {
             if self.rounds.is_multiple_of(SWEEP_ROUNDS) {
                 let mut stores = Box::<[belief::Stores; 2]>::default();
                 for feeder in feeders.iter() {
-                    (0..2).for_each(|way| stores[way].merge(&feeder.register.stores[way]));
+                    (0..2).for_each(|way| stores[way].merge(&feeder.register.stores()[way]));
                 }
                 let message = Message::Census(CensusMessage::Stores { region, stores });
                 rolls.controllers.iter().for_each(|to| out.send(*to, message.clone()));
