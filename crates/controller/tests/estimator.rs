@@ -45,7 +45,7 @@ fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
     let worlds = [
         World { dead_relays: (1500, 1), far_relay_ms: 3, ..world },
         World { relays: 3, dead_relays: (1500, 1), ..world },
-        World { off: (1490, 0.7), ..world },
+        World { off: (1490, 0.5), ..world },
         World { clock_error_ms: 30.0, ..world },
         World { bad: stuck(0.4, Who::Scattered, 0), ..world },
         World { bad: stuck(0.45, Who::Scattered, 300), ..world },
@@ -482,6 +482,41 @@ fn nor_does_a_feeder_that_began_to_lie_before_the_others_stalled_or_mends_meanwh
                 (stuck(share, Who::OneUnstalledFeeder, -400), (1200 - stalled_ms, stalled_ms + 30));
             assert_unmoved(World { bad, mends_ms: 1200, stall, feeders: 1, ..World::new(seed, devices) });
         }
+    }
+}
+
+/// Until the stall ends, a quarter of liars sends the same votes as a true step beside an outage of all others.
+#[test]
+fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone_off() {
+    for (devices, stall_ms) in
+        [(500, 120), (5000, 120), (5000, 250), (5000, 1000), (30_000, 120), (30_000, 500)]
+    {
+        for seed in 0..4 {
+            let (share, who, is_frozen) = (0.25, Who::OneUnstalledFeeder, seed % 2 == 0);
+            let bad = Some(Bad { share, who, deviation_mhz: -400, is_frozen, from_ms: 1000 });
+            let world =
+                World { bad, stall: (920 + 20 * seed, stall_ms), feeders: 1, ..World::new(seed, devices) };
+            assert!(world.commands(2300, |_| 0.0).iter().all(|it| *it == 0), "{world:?}");
+        }
+    }
+    // The share that goes off, and the longest wait while members rest and while none does.
+    for (off, most_ms) in [(0.7, [215, 65]), (0.75, [2100, 130])] {
+        for seed in 4..8 {
+            let worlds = World { off: (1490, off), ..World::new(seed, 25_000) }.resting_and_not(0);
+            for ((world, _), most_ms) in worlds.into_iter().zip(most_ms) {
+                let commands = world.commands(1506 + most_ms, |ms| if ms >= 1505.0 { -250.0 } else { 0.0 });
+                assert!(commands.iter().all(|it| *it >= 0) && commands.last() >= Some(&500), "{world:?}");
+            }
+        }
+    }
+}
+
+/// Liars could do the same, but they would only end an activation.
+#[test]
+fn the_meters_that_are_left_end_an_activation_without_waiting() {
+    for seed in 4..8 {
+        let ms = World { off: (1490, 0.7), ..World::new(seed, 25_000) }.step_from_ms(-250, 250);
+        assert!(ms.is_some_and(|ms| ms <= 60), "seed {seed}: {ms:?}");
     }
 }
 

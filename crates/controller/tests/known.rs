@@ -20,26 +20,6 @@ fn known_minority_moves_region() {
     assert!(moved == 0, "known issue: liars with 40% activate a region of 100 meters in {moved} runs of 40");
 }
 
-/// Until the stall ends, a true step beside a feeder that has gone off sends the same votes.
-#[test]
-#[ignore = "known issue"]
-fn known_stall_leaves_liars_alone() {
-    let liars = Bad {
-        share: 0.25,
-        who: Who::OneUnstalledFeeder,
-        deviation_mhz: -400,
-        is_frozen: true,
-        from_ms: 1000,
-    };
-    let world = World { bad: Some(liars), stall: (930, 120), feeders: 1, ..World::new(1, 5000) };
-    let active_ms = world.commands(2000, |_| 0.0).iter().filter(|activation| **activation != 0).count();
-    assert!(active_ms <= 200, "it has got worse: {active_ms} ms");
-    assert!(
-        active_ms == 0,
-        "known issue: a stall of 120 ms lets a quarter of liars activate for {active_ms} ms"
-    );
-}
-
 #[test]
 #[ignore = "known issue"]
 fn known_slow_meters_late() {
@@ -68,7 +48,7 @@ fn known_resting_members_slow_steps() {
     let losses = [
         World { dead_relays: (1500, 1), far_relay_ms: 3, ..world },
         World { relays: 3, dead_relays: (1500, 1), ..world },
-        World { off: (1490, 0.7), ..world },
+        World { off: (1490, 0.5), ..world },
         World { clock_error_ms: 30.0, ..world },
         World { bad: stuck(0.4, 0, 1000), ..world },
         World { bad: stuck(0.45, 300, 1000), ..world },

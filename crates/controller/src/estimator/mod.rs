@@ -23,7 +23,7 @@ use self::members::{Member, Members};
 use self::record::Suspects;
 use self::rest::{ROUND_US, Rest};
 use self::rule::{Direction, Poll};
-use self::schedule::{Among, Schedule, Voters};
+use self::schedule::{Among, Excuses, Missing, Schedule, Voters};
 
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.
@@ -115,6 +115,11 @@ pub struct Estimator {
     updated_us: u64,
     /// When the schedule was last made, and how many were alive.
     scheduled: (u64, u32),
+}
+
+/// The part of a move that takes the estimate back towards 50 Hz, and no further.
+fn towards_nominal(from_mhz: u16, to_mhz: u16) -> u16 {
+    to_mhz.clamp(from_mhz.min(NOMINAL_MHZ), from_mhz.max(NOMINAL_MHZ))
 }
 
 impl Estimator {
@@ -325,14 +330,23 @@ impl Estimator {
 
     /// Returns whether many votes are missing.
     fn take_poll(&mut self, voters: Voters, among: Among, now_us: u64) -> bool {
-        let mut misses_many = false;
+        let missing = self.poll_and_move(voters, among, Excuses::OneEach, now_us);
+        // An activation ends as soon as those that are left say so, since going without one does no harm.
+        if missing.some_unexcused && self.members.estimate_mhz.abs_diff(NOMINAL_MHZ) > NEAR_MHZ {
+            self.poll_and_move(voters, among, Excuses::Any, now_us);
+        }
+        missing.many
+    }
+
+    fn poll_and_move(&mut self, voters: Voters, among: Among, excuses: Excuses, now_us: u64) -> Missing {
+        let mut missing = Missing::default();
         for &suspects in self.census.suspects {
             let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= MANY_MEMBERS;
             self.poll.start(self.census.meters);
             if suspects != Suspects::Dissenters {
                 self.poll.allow_gaps();
             }
-            misses_many = self.schedule.poll((voters, among), suspects, &self.members, &mut self.poll);
+            missing = self.schedule.poll((voters, among, excuses), suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
@@ -346,11 +360,14 @@ impl Estimator {
                 if let Some((mhz, since_us)) = verdict
                     && (may_jump || mhz.abs_diff(from_mhz) <= NEAR_MHZ)
                 {
-                    self.move_to(mhz, direction, since_us, now_us);
+                    let mhz = if excuses == Excuses::Any { towards_nominal(from_mhz, mhz) } else { mhz };
+                    if excuses == Excuses::OneEach || mhz != from_mhz {
+                        self.move_to(mhz, direction, since_us, now_us);
+                    }
                 }
             }
         }
-        misses_many
+        missing
     }
 
     fn take_census(&mut self, now_us: u64, polls: bool) {
@@ -506,8 +523,7 @@ impl Estimator {
         self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
         if let Some((mhz, _)) = self.poll.verdict(from_mhz, direction, 0).filter(|_| from_mhz != NOMINAL_MHZ)
         {
-            let mhz = mhz.clamp(from_mhz.min(NOMINAL_MHZ), from_mhz.max(NOMINAL_MHZ));
-            self.move_to(mhz, direction, heard_us, now_us);
+            self.move_to(towards_nominal(from_mhz, mhz), direction, heard_us, now_us);
         }
     }
 

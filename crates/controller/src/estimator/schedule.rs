@@ -45,6 +45,22 @@ pub enum Among {
     Bound,
 }
 
+/// How many of the votes that are no longer awaited a poll leaves out. The others count against any move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Excuses {
+    /// One for each vote that came. So a quarter of the members never decides alone, even if all others stall.
+    OneEach,
+    /// All of them. Such a poll may only take the estimate back towards 50 Hz.
+    Any,
+}
+
+/// The votes that a poll lacked.
+#[derive(Clone, Copy, Default)]
+pub struct Missing {
+    pub many: bool,
+    pub some_unexcused: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Slot {
     /// Into each window.
@@ -134,14 +150,14 @@ impl Schedule {
         self.bound = bound(all);
     }
 
-    /// Adds the votes that were due, from the newest back, for at most one window. Returns whether many are missing.
+    /// Adds the votes that were due, from the newest back, for at most one window.
     pub fn poll(
         &self,
-        (voters, among): (Voters, Among),
+        (voters, among, excuses): (Voters, Among, Excuses),
         suspects: Suspects,
         members: &Members,
         poll: &mut Poll,
-    ) -> bool {
+    ) -> Missing {
         let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
             (Voters::All(depth), Suspects::Dissenters) if among == Among::Bound => depth / 3,
@@ -158,6 +174,7 @@ impl Schedule {
         let (mut listed, mut span_ends) = (0, if is_thin(slots, earlier.len()) { STRETCH } else { 1 });
         let each_window = if among == Among::Bound { self.bound } else { slots.len() as f32 };
         let mut sample = Sample::default();
+        let (mut spare_excuses, mut some_unexcused) = (0_u32, false);
         for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
             let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
             let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
@@ -197,6 +214,12 @@ impl Schedule {
                     sample.add(is_bound, vote, members.estimate_mhz);
                     if has_voted || is_awaited() {
                         poll.add(vote);
+                        spare_excuses += u32::from(has_voted);
+                    } else if spare_excuses > 0 {
+                        spare_excuses -= 1;
+                    } else if excuses == Excuses::OneEach {
+                        poll.add(None);
+                        some_unexcused = true;
                     }
                 }
             } else if due_us <= newest_us {
@@ -216,7 +239,8 @@ impl Schedule {
                 }
             }
         }
-        if members.rest { sample.lacks_many() } else { poll.misses_many() }
+        let many = if members.rest { sample.lacks_many() } else { poll.misses_many() };
+        Missing { many, some_unexcused }
     }
 
     /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own, and more are lost
