@@ -23,7 +23,7 @@ use crate::disk::late::LateDisk;
 use crate::disk::sealed::{Task, Worker, upload};
 use crate::disk::{Done, Read, Write, Writer};
 use crate::intake::pool::MOST_WORKERS;
-use crate::live::{PowerFiles, PowerJob};
+use crate::live::{Baselines, PowerFiles, PowerJob};
 use crate::pulse::Pulse;
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
@@ -72,6 +72,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         let mut gateway =
             Gateway::new(node.id, config.coordinator_ids(), master, random, feeders, writer.found());
         gateway.set_threads(threads);
+        gateway.recover_baselines(Baselines::read(&*node.disk()));
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
         let late = LateDisk::watch(node.handle(), config.clone(), stored)?;
         serve(&mut gateway, &mut node, &socket, (&disk, &power))?;

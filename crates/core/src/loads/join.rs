@@ -184,9 +184,22 @@ impl Joined {
         false
     }
 
+    /// What all seats that are not heard would draw, and feed in.
+    pub fn unheard_w(&self) -> [i64; 2] {
+        [0, 1].map(|side| [self.telling, self.quiet, self.gone].iter().map(|it| it.demand_w[side]).sum())
+    }
+
     /// Whether any seat has a ticket, or has a demand and is not heard.
     pub fn has_any(&self) -> bool {
         self.seats > 0 || [self.quiet, self.gone] != [Part::default(); 2]
+    }
+}
+
+impl std::ops::AddAssign for Part {
+    fn add_assign(&mut self, other: Self) {
+        self.seats += other.seats;
+        self.headroom += other.headroom;
+        add(&mut self.demand_w, other.demand_w);
     }
 }
 
@@ -197,4 +210,65 @@ fn sides(watts: i64) -> [i64; 2] {
 
 fn add(sums: &mut [i64; 2], more: [i64; 2]) {
     *sums = [sums[0] + more[0], sums[1] + more[1]];
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Change = fn(&mut Hello);
+
+    /// The part of a device that last read 1 kW and last claimed 2 kW, with its demand there.
+    fn part(read_ms: Option<i32>, greeted_ms: i32, change: Change) -> (&'static str, i64) {
+        let reading = read_ms.map(|age_ms| Reading {
+            age_ms,
+            power_w: 1000,
+            holds_command: false,
+            baseline_w: None,
+            is_current: false,
+        });
+        let (headroom, meter) = (Headroom::default(), Meter::Quick);
+        let mut hello = Hello {
+            age_ms: greeted_ms,
+            baseline_w: 2000,
+            headroom,
+            meter,
+            lacks_acks: false,
+            has_ticket: true,
+        };
+        change(&mut hello);
+        let mut joined = Joined::default();
+        joined.count(&hello, 1, 1);
+        let heard_w = 1000 * i64::from(joined.place(reading.as_ref(), Some(&hello), 1));
+        let [telling_w, quiet_w, gone_w] =
+            [joined.telling, joined.quiet, joined.gone].map(|it| it.demand_w[0]);
+        let mut parts =
+            vec![("heard", heard_w), ("telling", telling_w), ("quiet", quiet_w), ("gone", gone_w)];
+        parts.retain(|it| it.1 != 0);
+        assert_eq!(parts.len(), 1, "{parts:?}");
+        assert_eq!(joined.voters, u32::from(hello.votes() && quiet_w + gone_w == 0));
+        parts[0]
+    }
+
+    #[test]
+    fn a_seat_is_in_one_part_by_its_newest_word() {
+        let (usual, unacked): (Change, Change) = (|_| (), |it| it.lacks_acks = true);
+        assert_eq!(part(Some(1699), 0, usual), ("heard", 1000));
+        assert_eq!(part(Some(600), 0, unacked), ("heard", 1000));
+        assert_eq!(part(Some(601), 0, unacked), ("telling", 2000));
+        assert_eq!(part(None, 3999, unacked), ("telling", 2000));
+        assert_eq!(part(None, 4000, unacked), ("quiet", 2000));
+        assert_eq!(part(Some(1700), 9000, usual), ("quiet", 1000));
+        assert_eq!(part(Some(9000), 6499, usual), ("quiet", 2000));
+        assert_eq!(part(Some(6500), 9000, usual), ("gone", 1000));
+        assert_eq!(part(Some(1700), 0, |it| it.has_ticket = false), ("gone", 2000));
+    }
+
+    #[test]
+    fn a_slow_meter_is_overdue_only_once_it_could_have_told_its_relays() {
+        let (slow, slower): (Change, Change) = (|it| it.meter = Meter::Slow, |it| it.meter = Meter::Slower);
+        let parts = [(2899, slow), (2900, slow), (4299, slower), (4300, slower)];
+        let parts = parts.map(|(read_ms, meter)| part(Some(read_ms), 9000, meter).0);
+        assert_eq!(parts, ["telling", "gone", "telling", "gone"]);
+    }
 }

@@ -76,6 +76,7 @@ impl Message {
             Self::Member(member::MemberMessage::Report(_) | member::MemberMessage::Greeting) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
             Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
+            Self::Census(census::CensusMessage::Excerpts { .. }) => true,
             _ => false,
         }
     }

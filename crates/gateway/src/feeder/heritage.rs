@@ -4,6 +4,8 @@
 //! such seats, with their reports. What nobody has told a new owner, it reads from its log, which has only readings.
 //! So the copy is told each new report too, since any device may go offline in the move, or not notice it.
 //! A copy that is new, or has started again, is told all of them.
+//!
+//! Relays know most of these devices too, but by older words, and not once both have restarted.
 
 use std::time::Duration;
 
@@ -13,11 +15,9 @@ use nordlicht_core::message::power::SilentSeat;
 use nordlicht_wire::{SeatId, WINDOW_MS, Window};
 
 use super::Ledger;
-use crate::live::Latest;
 use crate::live::headroom::Headrooms;
+use crate::live::{Latest, MAX_SEATS};
 
-/// A seat's index has three bytes.
-const MAX_SEATS: SeatId = 1 << 24;
 /// Each device reports three times in this, so an owner that has told nothing for so long has told another.
 const REPORTS_LAST: Duration = Duration::from_secs(60);
 
@@ -43,7 +43,10 @@ impl Heritage {
         {
             if seat < MAX_SEATS {
                 self.reports.resize(self.reports.len().max(seat as usize + 1), [0; 2]);
-                self.reports[seat as usize] = [sides, report];
+                let rank =
+                    |[sides, report]: [u32; 2]| Latest::from_words([sides, report, 0, 0]).report_rank();
+                let kept = &mut self.reports[seat as usize];
+                *kept = std::cmp::max_by_key(*kept, [sides, report], |it| rank(*it));
             }
         }
         (self.silent, self.told) = (seats, now);
@@ -57,6 +60,11 @@ impl Heritage {
 
     pub fn has_reports(&self) -> bool {
         !self.reports.is_empty()
+    }
+
+    /// Each seat's last report, from seat 0 on, and the silent seats.
+    pub fn parts(&self) -> (impl Iterator<Item = Latest>, &[SilentSeat]) {
+        (self.reports.iter().map(|&[sides, report]| Latest::from_words([sides, report, 0, 0])), &self.silent)
     }
 
     pub fn seats(&self) -> impl Iterator<Item = SilentSeat> {

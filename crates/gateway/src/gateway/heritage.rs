@@ -10,7 +10,7 @@ use super::Gateway;
 use super::rhythm::BEATS_A_SECOND;
 use crate::disk::recall::Recall;
 use crate::feeder::{Feeder, Search};
-use crate::live::Latest;
+use crate::live::{Baselines, Latest};
 
 /// An owner tells of a feeder's silent seats each second, and takes a second longer for each so many,
 const SEATS_A_SECOND: u64 = 100;
@@ -24,6 +24,9 @@ const REPEATED_AT_ONCE: usize = ALL_SEATS_A_SECOND as usize / 10;
 const ARRIVING_BEATS: u64 = 3 * BEATS_A_SECOND;
 /// A search may pass over all windows of a ledger, so only so many begin in a beat.
 const SEARCHES_AT_ONCE: usize = 16;
+
+/// A device reports a change at most this often, so its baseline is saved no more often.
+const SAVING_BEATS: u64 = 5 * BEATS_A_SECOND;
 
 fn tell(to: u16, feeder: FeederId, seats: Vec<SilentSeat>, out: &mut Outbox) {
     out.send(Role::Gateway.node(to), Message::Power(PowerMessage::Silent { feeder, seats }));
@@ -41,6 +44,11 @@ impl Gateway {
             let (Some(owned), Some((heir, _))) = (role.taking_mut(), heir) else { continue };
             if owned.table_revision.is_none() {
                 continue;
+            }
+            if !std::mem::replace(&mut owned.intake.headrooms.has_recovered, true) {
+                let seats = owned.intake.seats();
+                self.live.baselines.expire(time);
+                heritage.owes_all |= owned.intake.headrooms.inherit(self.live.baselines.of(id, time), seats);
             }
             // One that hands over may have been the owner only since the last call. It may be the copy now, so it forgets nothing.
             if (is_owner || heritage.owes_all) && heritage.seats().next().is_some() {
@@ -73,6 +81,34 @@ impl Gateway {
                     tell(heir, id, seats, out);
                 }
             }
+        }
+        if self.rhythm.beats >= self.live.baselines_due {
+            self.live.baselines_due = self.rhythm.beats + SAVING_BEATS;
+            self.save_baselines(time);
+        }
+    }
+
+    /// Takes the baselines that an earlier boot has saved. Call it before the first tick.
+    pub(crate) fn recover_baselines(&mut self, baselines: Baselines) {
+        self.live.baselines = baselines;
+    }
+
+    /// Those of the feeders that it owns, and those that it has been told.
+    fn save_baselines(&mut self, time: ClusterTime) {
+        let baselines = &mut self.live.baselines;
+        for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
+            if let Some(owned) = role.as_owner() {
+                let headrooms = &owned.intake.headrooms;
+                if headrooms.has_recovered {
+                    baselines.keep(id, time, headrooms.latest().iter().copied(), &headrooms.silent(time));
+                }
+            } else if heritage.seats().next().is_some() {
+                let (reports, silent) = heritage.parts();
+                baselines.keep(id, time, reports, silent);
+            }
+        }
+        if baselines.expire(time) || !baselines.is_empty() {
+            self.live.save_baselines();
         }
     }
 

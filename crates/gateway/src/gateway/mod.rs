@@ -7,6 +7,7 @@ mod frames;
 mod heritage;
 mod placement;
 mod recalls;
+mod register;
 mod report;
 mod reseating;
 mod rhythm;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::{FileId, Seal, settled_before};
 use nordlicht_core::member::Member;
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
@@ -175,6 +177,9 @@ impl Gateway {
             (Role::Gateway, Message::Power(PowerMessage::Silent { feeder, seats })) => {
                 self.feeders.of(feeder).heritage.on_told(now, seats);
             }
+            (Role::Relay, Message::Census(CensusMessage::Excerpts { asked, feeders })) => {
+                self.on_excerpts(now, from.index, asked, &feeders);
+            }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.seating.vouching.on_message(from, message),
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
@@ -311,6 +316,7 @@ impl Gateway {
         if self.rhythm.batches_due {
             self.send_batches(now, out);
         }
+        self.read_registers(now, phase.is_some(), out);
         if let Some(phase) = phase {
             self.pass_heritage(now, time, out);
             self.send_loads(time, out);

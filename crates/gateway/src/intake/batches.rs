@@ -19,8 +19,9 @@ pub type Unbatched = [Vec<Reading>; 8];
 impl Intake {
     /// Decides whether its acks allow batches. It has a `limit_w` only if its region's settings do.
     pub fn allow_batches(&mut self, load: &Load, limit_w: Option<u64>) {
-        let (silent, share) = (&load.silent, NEAR_LIMIT[usize::from(!self.allows_batches)]);
-        let [most_w, least_w] = [load.power_w + silent.draw_w as i64, load.power_w - silent.feed_w as i64];
+        let ([draw_w, feed_w], share) =
+            (load.joined.unheard_w(), NEAR_LIMIT[usize::from(!self.allows_batches)]);
+        let [most_w, least_w] = [load.power_w + draw_w, load.power_w - feed_w];
         let worst_w = most_w.max(-least_w) as u64 + UNTOLD_W * u64::from(load.devices);
         self.allows_batches = limit_w.is_some_and(|limit_w| (worst_w as f64) < share * limit_w as f64);
         if self.allows_batches {

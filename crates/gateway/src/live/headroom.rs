@@ -1,17 +1,21 @@
-//! What each of a feeder's devices has last reported and read, and the sums of that: its load now, and its power in each
+//! What each of a feeder's devices has last reported, read and claimed, and the sums of that: its load now, and its power in each
 //! window.
 //!
-//! None of it is saved. A new owner [inherits](crate::feeder::Heritage) the reports, and the silent devices.
+//! A new owner [inherits](crate::feeder::Heritage) the reports and the silent devices, and reads the claims from the relays.
 
-use nordlicht_core::ClusterTime;
+use nordlicht_core::message::census::Excerpt;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower, SilentSeat};
 use nordlicht_core::roster::SeatTable;
+use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
 
 use super::dormant::Dormant;
 use super::latest::{self, Latest, Paired};
+use super::reading::Progress;
+use super::register::{Register, UNUSUAL};
+use super::sum::{Seats, Sum};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
 const SEND_AFTER_MS: u64 = 100;
@@ -49,7 +53,11 @@ pub struct Headrooms {
     opened: usize,
     /// The most that one device is believed, as of the last load.
     most_w: Option<u32>,
+    register: Register,
+    pub progress: Progress,
     pub dormant: Dormant,
+    /// It has taken what the disk has of its feeder's baselines.
+    pub has_recovered: bool,
     /// Those of the last load.
     pub silent_devices: u32,
 }
@@ -86,10 +94,25 @@ impl Headrooms {
         if self.seats.len() < seats {
             self.seats.resize(seats, Latest::default());
             self.ages.resize(seats, Default::default());
+            self.register.make_room(seats);
         }
     }
 
-    /// The sum over each seat's newest reading, if any is heard or silent.
+    /// Call it before each load.
+    pub fn follow_register(&mut self, now: Mono, relays: [u16; 2], table: &SeatTable, rating_w: u32) {
+        self.progress.tick(now, relays);
+        self.register.tick(now, table, rating_w, |seat| self.dormant.wake([seat].into_iter()));
+    }
+
+    pub fn on_excerpt(&mut self, relay: u16, asked: Mono, excerpt: &Excerpt, table: &SeatTable) {
+        if self.progress.on_excerpt(relay, asked, excerpt) {
+            self.register.on_words(asked, &excerpt.words, table);
+            self.dormant.wake(excerpt.words.iter().map(|it| it.entry.seat));
+            self.make_room(self.register.kinds().len());
+        }
+    }
+
+    /// The sum over each seat's newest word, if any seat has one.
     pub fn load(
         &mut self,
         feeder: FeederId,
@@ -99,14 +122,34 @@ impl Headrooms {
     ) -> Option<Load> {
         self.most_w = Some(most_w);
         let taken = table.terms().filter_map(|(seats, term)| term.covers(time.window()).then_some(seats));
-        let load = self.dormant.load(&self.seats, time, most_w, taken.collect());
-        self.silent_devices = load.silent.devices;
-        (load.devices + load.silent.devices > 0).then_some(Load { feeder, ..load })
+        let (latest, register, taken) = (&self.seats[..], &self.register, &Vec::from_iter(taken)[..]);
+        let Sum { mut load, unheard } = self.dormant.sum(Seats { latest, register, time, most_w, taken });
+        self.silent_devices = unheard;
+        load.joined.is_whole = self.progress.is_whole(load.devices > 0 && load.devices >= load.joined.seats);
+        let mut all = load.joined.gone;
+        all += load.joined.quiet;
+        all += load.joined.telling;
+        (load.silent.devices, load.silent.headroom, load.silent.awaited) =
+            (unheard, all.headroom, load.joined.awaited);
+        [load.silent.draw_w, load.silent.feed_w] = all.demand_w.map(i64::cast_unsigned);
+        (load.devices + unheard > 0 || load.joined.oversized_w != [0; 2]).then_some(Load { feeder, ..load })
     }
 
+    /// The seats that are not heard, each by its newest word.
     pub fn silent(&self, time: ClusterTime) -> Vec<SilentSeat> {
-        let silent = (0..).zip(&self.seats).filter(|(_, it)| it.is_silent(time));
-        silent.map(|(seat, it)| SilentSeat { seat, latest: it.words() }).collect()
+        let newest = |(seat, (latest, kind)): (SeatId, (&Latest, &u8))| {
+            let hello = if *kind == UNUSUAL { self.register.hello(seat) } else { None };
+            let greeted = hello.map(|it| Latest::from_hello(&it, time));
+            let is_later =
+                |it: &Latest| !latest.has_reading() || it.read_ms_ago(time) < latest.read_ms_ago(time);
+            let newest = greeted.filter(is_later).unwrap_or(*latest);
+            newest.is_silent(time).then(|| SilentSeat { seat, latest: newest.words() })
+        };
+        (0..).zip(self.seats.iter().zip(self.register.kinds())).filter_map(newest).collect()
+    }
+
+    pub fn latest(&self) -> &[Latest] {
+        &self.seats
     }
 
     /// The reports that have come since the last call.
@@ -133,7 +176,7 @@ impl Headrooms {
         for (seat, other) in others {
             self.dormant.wake([seat].into_iter());
             if let Some(latest) = self.seats.get_mut(seat as usize) {
-                has_gained |= other.has_report() && !latest.has_report();
+                has_gained |= other.report_rank() > latest.report_rank();
                 latest.inherit(other);
             }
         }
@@ -230,12 +273,12 @@ impl Open {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::roster::Run;
+    use nordlicht_core::loads::join::FORGOTTEN_MS;
     use nordlicht_store::Row;
     use nordlicht_wire::{Class, Headroom, Mode, ReadingHead, Seat, State, Values};
 
     use super::*;
-    use crate::live::latest::{EMPTY, FULL, SILENT_MS};
+    use crate::live::latest::{EMPTY, FULL};
 
     const NOW: Window = Window(9_000_000_000);
 
@@ -355,36 +398,10 @@ mod tests {
         read(&mut headrooms, 0, (5000, 0), Mode::Scheduled, -20);
         read(&mut headrooms, 1, (5000, 1), Mode::Following, -2500);
         read(&mut headrooms, 2, (5000, 0), Mode::Scheduled, 11_000);
-        read(&mut headrooms, 3, (SILENT_MS as u64, 0), Mode::Scheduled, 11_000);
-        let Load { devices, silent, .. } = load(&mut headrooms, &[]);
-        assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
-        assert_eq!(load(&mut headrooms, &[(2, true)]).silent.draw_w, 500);
-    }
-
-    #[test]
-    fn a_slow_meter_is_overdue_only_once_it_could_have_told_its_relays() {
-        let mut headrooms = Headrooms::default();
-        let [quick, slow, slower] = [0, 1, 2].map(nordlicht_wire::Meter::from_bits);
-        for (index, (meter, age_ms)) in
-            (0..).zip([(quick, 9000), (slow, 2899), (slow, 2900), (slower, 4299), (slower, 4300)])
-        {
-            let (seat, headroom) =
-                (Seat { feeder: 0, index }, Headroom { baseline_w: 0, up_w: 0, down_w: 0 }.into());
-            headrooms.on_report(
-                &HeadroomReport {
-                    connection: Default::default(),
-                    seat,
-                    number: (1, 1),
-                    edition: 1,
-                    meter,
-                    headroom,
-                },
-                10,
-            );
-            read(&mut headrooms, index, (age_ms, 1), Mode::Scheduled, 0);
-        }
-        let silent = load(&mut headrooms, &[]).silent;
-        assert_eq!((silent.devices, silent.awaited, silent.overdue), (5, 2, 2));
+        read(&mut headrooms, 3, (FORGOTTEN_MS as u64, 0), Mode::Scheduled, 11_000);
+        let Load { devices, joined, .. } = load(&mut headrooms, &[]);
+        assert_eq!((devices, headrooms.silent_devices, joined.gone.demand_w), (0, 3, [11_500, 20]));
+        assert_eq!(load(&mut headrooms, &[(2, true)]).joined.gone.demand_w, [500, 20]);
     }
 
     #[test]
@@ -409,62 +426,5 @@ mod tests {
         assert_eq!((quick.headroom.up_w, quick.outdated.up_w, quick.delivered_w), (9000, 6000, 1500));
         let [window] = sums(&mut headrooms, &[], NOW)[..] else { panic!("not one window") };
         assert_eq!((window.known_eighths, window.classes[0].delivered_w), (8, 1500));
-    }
-
-    #[test]
-    fn a_feeder_that_has_fallen_silent_is_summed_again_only_when_its_load_changes() {
-        let (mut headrooms, mut sums_left_out) = (Headrooms::default(), 0);
-        let run = Run {
-            first_seat: 0,
-            first_device: 0,
-            count: 11,
-            from: Window(0),
-            until: Window::NEVER,
-            moved: false,
-        };
-        let table = SeatTable::from_iter([run]);
-        let table = table.changed(table.ids_with(&[]), &[(1, false)], NOW.plus(400));
-        let rows = [0, 1, 2].map(|seat| row(NOW.minus(100 * u64::from(seat)), seat, Mode::Following, 7));
-        sums(&mut headrooms, &rows, NOW);
-        for step in 0..3300 {
-            let (now, most_w) = (NOW.plus(step), if (300..350).contains(&step) { 900 } else { u32::MAX });
-            match step {
-                100 => assert!(report(&mut headrooms, 0, (1, 1), 3000)),
-                200 => drop(sums(&mut headrooms, &[row(now, 3, Mode::Scheduled, 7)], now)),
-                _ => {}
-            }
-            let (time, taken) = (ClusterTime(now.start_ms() * 1000), [0..1, 1 + u32::from(step >= 400)..11]);
-            let expected = Some(latest::load(&headrooms.seats, time, most_w, &taken)).filter(|_| step < 3200);
-            assert_eq!(headrooms.load(0, time, &table, most_w), expected, "{step}");
-
-            let (seats, later) = (std::mem::take(&mut headrooms.seats), ClusterTime(time.0 + 100_000));
-            match headrooms.load(0, later, &table, most_w) {
-                Some(_) => sums_left_out += 1,
-                None => headrooms.dormant.wake(0..11),
-            }
-            headrooms.seats = seats;
-        }
-        assert!(sums_left_out > 3100, "{sums_left_out} loads needed no look at the seats");
-    }
-
-    #[test]
-    fn a_few_devices_that_are_heard_do_not_have_the_silent_ones_summed_again() {
-        let (mut headrooms, until) = (Headrooms::default(), Window::NEVER);
-        let run = Run { first_seat: 0, first_device: 0, count: 11, from: Window(0), until, moved: false };
-        let table = SeatTable::from_iter([run]);
-        let table = table.changed(table.ids_with(&[]), &[(1, false)], Window(1));
-        for step in 0..400 {
-            let (now, taken) = (NOW.plus(step), [0..1, 2..11]);
-            let speaks = |seat: &SeatId| step == 0 || *seat == 7 || step == 100 && [1, 4].contains(seat);
-            let rows = (0..11).filter(speaks).map(|seat| row(now, seat, Mode::Scheduled, 7));
-            sums(&mut headrooms, &Vec::from_iter(rows), now);
-            let time = ClusterTime(now.start_ms() * 1000);
-            let (expected, silent) = (latest::load(&headrooms.seats, time, 900, &taken), headrooms.seats[9]);
-            if step > 300 && step % 5 != 0 {
-                headrooms.seats[9] = Latest::default();
-            }
-            assert_eq!(headrooms.load(0, time, &table, 900), Some(expected), "{step}");
-            headrooms.seats[9] = silent;
-        }
     }
 }

@@ -1,27 +1,25 @@
-//! Each seat's newest reading and report, and the load that they add up to.
+//! Each seat's newest reading and report, and what those add to a load while the seat is heard.
 //!
 //! Every reading visits its seat, and every seat is summed ten times a second. So a seat is four words that never
 //! straddle a cache line, and its figures take only 32-bit arithmetic without branches, which the compiler vectorises.
 
-use std::ops::Range;
-
 use multiversion::multiversion;
-use nordlicht_core::message::control::{Holding, Load, Silent};
+use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Reading};
+use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::{ClusterTime, belief};
-use nordlicht_runtime::prefetch_all;
 use nordlicht_store::Row;
-use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Meter, Mode, ReadingHead, SeatId, State, Values};
+use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, SeatId, State, Values};
 
-/// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
-/// overload may last.
-const HEARD_MS: i32 = Load::HEARD_MS as i32;
-/// It is then silent, up to this age.
-pub const SILENT_MS: i32 = 600_000;
+/// A seat's index has three bytes.
+pub const MAX_SEATS: SeatId = 1 << 24;
+/// The kind of a seat that is heard, and holds no command or has a current report. One without a reading has 0, and any
+/// other has 2.
+pub const USUAL: u8 = 1;
 pub const EMPTY: u8 = 0;
 pub const FULL: u8 = 15;
 /// No figure of a seat reaches 2^22, so a sum over this many fits in 32 bits.
-const SUMMED_AT_ONCE: usize = 512;
+pub const SUMMED_AT_ONCE: usize = 512;
 
 /// The bits of each part of a [`State`].
 const CLASS: State = State::new(Class::Solar, false, 0);
@@ -30,6 +28,8 @@ const MODE: State = State(0).with_mode(Mode::Overruling);
 const HOLDS_COMMAND: State = State(0).with_mode(Mode::Following);
 
 const EDITION: u32 = 0x300;
+/// No reading names this edition. It marks a baseline from the disk, which may have changed since.
+const SAVED_EDITION: u32 = 0xF00;
 const HAS_READING: u32 = 1 << 10;
 const POWER_SHIFT: u32 = 11;
 const _: () = assert!(Values::MAX_POWER_W <= i32::MAX >> POWER_SHIFT);
@@ -69,13 +69,31 @@ impl Latest {
         Self { reading: packed(&row.values, 0), time_ms, ..Self::default() }
     }
 
+    /// A silent reading that stands for a hello, for gateways that may never get that from a relay.
+    pub fn from_hello(hello: &Hello, now: ClusterTime) -> Self {
+        let power_w =
+            hello.baseline_w.clamp((-Values::MAX_POWER_W).into(), Values::MAX_POWER_W.into()) as i32;
+        let time_ms = (now.ms() as u32).wrapping_add_signed(-hello.age_ms - HEARD_MS);
+        Self { reading: packed(&Values { power_w, ..Values::default() }, 0), time_ms, ..Self::default() }
+    }
+
+    /// What a disk keeps of the report.
+    pub fn baseline_word(&self) -> u32 {
+        self.report
+    }
+
+    /// No reading is current by this report, so it delivers nothing. It gives way to a hello, and to any real report.
+    pub fn from_baseline_word(word: u32) -> Self {
+        Self { report: word | SAVED_EDITION, ..Self::default() }
+    }
+
     pub fn without_reading(self) -> Self {
         Self { reading: 0, time_ms: 0, ..self }
     }
 
     /// Takes what an earlier owner had of the seat, as far as it has nothing later.
     pub fn inherit(&mut self, other: Self) {
-        if !self.has_report() {
+        if other.report_rank() > self.report_rank() {
             (self.sides, self.report) = (other.sides, other.report);
         }
         let is_logged = !other.has_report();
@@ -87,17 +105,37 @@ impl Latest {
         }
     }
 
+    /// Rises from no report, by a baseline from the disk, to a report.
+    pub fn report_rank(&self) -> u8 {
+        u8::from(self.has_report()) * (1 + u8::from(self.report & SAVED_EDITION != SAVED_EDITION))
+    }
+
     pub fn has_report(&self) -> bool {
         self.unit_w() != 0
     }
 
-    pub fn is_silent(&self, now: ClusterTime) -> bool {
-        self.is_silent_at(now.ms() as u32)
+    #[inline(always)]
+    pub fn read_ms_ago(&self, now: ClusterTime) -> Option<i32> {
+        self.has_reading().then(|| self.age_ms(now.ms() as u32))
     }
 
+    /// As far as it is believed. A reading is further ahead than a device's clock only after cluster time was set back.
     #[inline(always)]
-    fn is_silent_at(&self, now_ms: u32) -> bool {
-        (self.age_ms(now_ms) >= HEARD_MS) & (self.age_ms(now_ms) < SILENT_MS) & self.has_reading()
+    pub fn reading(&self, now: ClusterTime, most_w: u32) -> Option<Reading> {
+        let age_ms =
+            self.read_ms_ago(now).filter(|it| (-(MAX_AHEAD_MS as i32)..FORGOTTEN_MS).contains(it))?;
+        let seat = self.believed(most_w);
+        Some(Reading {
+            age_ms,
+            power_w: seat.power_w().into(),
+            holds_command: seat.holds_command(),
+            baseline_w: seat.has_report().then(|| seat.baseline_w().into()),
+            is_current: seat.is_current(),
+        })
+    }
+
+    pub fn is_silent(&self, now: ClusterTime) -> bool {
+        self.read_ms_ago(now).is_some_and(|age_ms| (HEARD_MS..FORGOTTEN_MS).contains(&age_ms))
     }
 
     pub fn on_report(&mut self, report: &HeadroomReport) {
@@ -131,7 +169,7 @@ impl Latest {
 
     /// Forgets a reading that is too old to count.
     pub fn expire(&mut self, now: ClusterTime) {
-        if self.age_ms(now.ms() as u32) >= SILENT_MS {
+        if self.age_ms(now.ms() as u32) >= FORGOTTEN_MS {
             self.reading = 0;
         }
     }
@@ -221,53 +259,11 @@ impl Latest {
             .saturating_sub(only_if(is_allowed, self.baseline_w()).unsigned_abs());
         let [of_power, of_report] = [beyond_w <= most_w, is_allowed].map(|it| u32::from(it).wrapping_neg());
         Self {
-            // Its meter stays known.
-            report: self.report & (of_power & of_report | 0xF000),
+            report: self.report & of_power & of_report,
             reading: self.reading & (of_power | ((1 << POWER_SHIFT) - 1)),
             ..self
         }
     }
-
-    /// Whether its meter is too slow to vote, and whether it may still run: see [`Silent::awaited`].
-    #[inline(always)]
-    fn abstains_and_is_awaited(&self, now_ms: u32) -> [bool; 2] {
-        let meter = self.report >> 12 & 3;
-        let [slow_ms, slower_ms] =
-            const { [Silent::awaited_ms(Meter::Slow) as i32, Silent::awaited_ms(Meter::Slower) as i32] };
-        let awaited_ms = if meter == Meter::Slow as u32 { slow_ms } else { slower_ms };
-        [meter != Meter::Quick as u32, self.age_ms(now_ms) < awaited_ms]
-    }
-}
-
-/// The sum over a feeder's seats. One that is silent counts only if it is among the `taken`.
-pub fn load(seats: &[Latest], time: ClusterTime, most_w: u32, taken: &[Range<SeatId>]) -> Load {
-    let (mut load, now_ms) = (Load { time, ..Load::default() }, time.ms() as u32);
-    let (mut ages_ms, mut has_others) = (0, false);
-    for seats in seats.chunks(SUMMED_AT_ONCE) {
-        prefetch_all(seats);
-        let heard = heard_among(seats, now_ms, most_w);
-        heard.add_to(&mut load);
-        ages_ms += heard.ages_ms as u64;
-        has_others |= heard.others > 0;
-    }
-    for taken in taken.iter().filter(|_| has_others) {
-        let [start, end] = [taken.start, taken.end].map(|seat| seats.len().min(seat as usize));
-        for seats in seats[start..end].chunks(SUMMED_AT_ONCE) {
-            silent_among(seats, now_ms, most_w).add_to(&mut load.silent);
-        }
-    }
-    load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
-    load
-}
-
-/// For how long time alone leaves the [`load`] as it is.
-pub fn steady_ms(seats: &[Latest], time: ClusterTime) -> u64 {
-    let ages_ms = seats.iter().filter(|it| it.has_reading()).map(|it| it.age_ms(time.ms() as u32));
-    let is_young = |age_ms| age_ms < Silent::awaited_ms(Meter::Slower) as i32;
-    let mut counted = ages_ms.filter(|age_ms| *age_ms < SILENT_MS);
-    let oldest_ms =
-        counted.try_fold(0, |oldest_ms, age_ms| (!is_young(age_ms)).then(|| age_ms.max(oldest_ms)));
-    oldest_ms.map_or(0, |age_ms| (SILENT_MS - age_ms) as u64)
 }
 
 /// New readings, each with its seat's report, in columns. Their power is added up together.
@@ -312,10 +308,8 @@ pub fn power(paired: &Paired, count: usize, most_w: u32) -> (u32, [[i32; 3]; 4])
 
 /// The part of a [`Load`] that some seats' devices add while they are heard.
 #[derive(Default)]
-struct Heard {
+pub struct Heard {
     devices: i32,
-    /// Those that have a reading, but are not heard.
-    others: i32,
     overruling: i32,
     unsure: i32,
     power_w: i32,
@@ -334,18 +328,22 @@ struct Held {
     moved: [i32; 2],
 }
 
-/// Inlined into [`load`], it was vectorised only in builds with one codegen unit. It is five times slower if not.
+/// It also writes each seat's [kind](USUAL).
+///
+/// Inlined into its caller, it was vectorised only in builds with one codegen unit. It is five times slower if not.
 #[multiversion(targets = "simd")]
-fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Heard {
+pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8]) -> Heard {
     let mut sums = Heard::default();
-    for seat in seats {
+    for (seat, kind) in seats.iter().zip(kinds) {
         let seat = seat.believed(most_w);
         let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
         // A reading is further ahead only after cluster time was set back.
         let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
         let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
         add(&mut sums.devices, is_heard, 1);
-        add(&mut sums.others, seat.has_reading() & !is_heard, 1);
+        *kind = u8::from(seat.has_reading())
+            .wrapping_mul(2)
+            .wrapping_sub(u8::from(is_heard & (!holds | is_current)));
         add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
         add(&mut sums.unsure, holds & !is_current, 1);
         add(&mut sums.power_w, is_heard, seat.power_w());
@@ -360,50 +358,6 @@ fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Heard {
     sums
 }
 
-/// The part of a [`Silent`] that some seats add.
-#[derive(Default)]
-struct Unheard {
-    devices: i32,
-    headroom: [i32; 2],
-    /// What they would draw, and feed in.
-    demand_w: [i32; 2],
-    unsure: i32,
-    awaited: i32,
-    overdue: i32,
-}
-
-/// A silent device costs no more than one that is heard, or the end of a flood would be an overload of its own.
-#[multiversion(targets = "simd")]
-fn silent_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Unheard {
-    let mut sums = Unheard::default();
-    for seat in seats {
-        let seat = seat.believed(most_w);
-        let (is_silent, holds, is_current) =
-            (seat.is_silent_at(now_ms), seat.holds_command(), seat.is_current());
-        let [abstains, is_awaited] = seat.abstains_and_is_awaited(now_ms);
-        let demand_w = seat.power_w().wrapping_add(only_if(is_current & holds, seat.delivered_w()));
-        add(&mut sums.devices, is_silent, 1);
-        add_both(&mut sums.headroom, is_silent, seat.offered_w());
-        add_both(&mut sums.demand_w, is_silent, [demand_w.max(0), demand_w.wrapping_neg().max(0)]);
-        add(&mut sums.unsure, is_silent & (holds & !is_current | (seat.unit_w() == 0)), 1);
-        add(&mut sums.awaited, is_silent & abstains & is_awaited, 1);
-        add(&mut sums.overdue, is_silent & abstains & !is_awaited, 1);
-    }
-    sums
-}
-
-impl Unheard {
-    fn add_to(&self, silent: &mut Silent) {
-        silent.devices += self.devices.cast_unsigned();
-        silent.headroom += headroom(self.headroom);
-        silent.draw_w += self.demand_w[0] as u64;
-        silent.feed_w += self.demand_w[1] as u64;
-        silent.unsure += self.unsure.cast_unsigned();
-        silent.awaited += self.awaited.cast_unsigned();
-        silent.overdue += self.overdue.cast_unsigned();
-    }
-}
-
 impl Held {
     #[inline(always)]
     fn add(&mut self, is_its: bool, is_current: bool, offered_w: [i32; 2], [delivered_w, moved_w]: [i32; 2]) {
@@ -415,7 +369,8 @@ impl Held {
 }
 
 impl Heard {
-    fn add_to(&self, load: &mut Load) {
+    /// Returns the sum of the readings' ages.
+    pub fn add_to(&self, load: &mut Load) -> u64 {
         load.devices += self.devices.cast_unsigned();
         load.overruling += self.overruling.cast_unsigned();
         load.unsure += self.unsure.cast_unsigned();
@@ -427,6 +382,7 @@ impl Heard {
             holding.delivered_w += i64::from(held.delivered_w);
             holding.moved += headroom(held.moved);
         }
+        self.ages_ms as u64
     }
 }
 
@@ -453,15 +409,26 @@ fn headroom([up_w, down_w]: [i32; 2]) -> Headroom {
 #[cfg(test)]
 mod tests {
     use nordlicht_wire::{self as wire, Interval, ScaledHeadroom, Seat};
+    use std::ops::Range;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::live::register::Register;
+    use crate::live::sum::Seats;
 
     /// The low bits of the time have just wrapped.
     const NOW_MS: u64 = (400 << 32) + 700;
     const NOW: ClusterTime = ClusterTime(NOW_MS * 1000);
     const ALL: Range<SeatId> = 0..SeatId::MAX;
+
+    /// Without any hello.
+    fn load(latest: &[Latest], time: ClusterTime, most_w: u32, taken: &[Range<SeatId>]) -> Load {
+        let mut register = Register::default();
+        register.make_room(latest.len());
+        Seats { latest, register: &register, time, most_w, taken }.sum_all().load
+    }
 
     fn read(seat: &mut Latest, time_ms: u64, report: u8, state: State, power_w: i32) {
         let head = ReadingHead { seat: Seat::default(), time_ms, interval: Interval::Ms200, boot: 1, report };
@@ -537,7 +504,7 @@ mod tests {
             seat
         }));
         expected.age_ms = (ages_ms / u64::from(expected.devices)) as u16;
-        assert_eq!(load(&seats, NOW, u32::MAX, &[]), expected);
+        assert_eq!(Load { joined: expected.joined, ..load(&seats, NOW, u32::MAX, &[]) }, expected);
     }
 
     #[test]
@@ -555,8 +522,8 @@ mod tests {
         ];
         let Load { devices, power_w, quick, .. } = load(&seats, NOW, 100_000, &[ALL]);
         assert_eq!((devices, power_w, quick.headroom.up_w, quick.delivered_w), (4, 734, 3000, 200));
-        let silent = load(&seats, ClusterTime(NOW.0 + 5_000_000), 100_000, &[ALL]).silent;
-        assert_eq!((silent.draw_w, silent.feed_w, silent.headroom.up_w), (934, 0, 3000));
+        let gone = load(&seats, ClusterTime(NOW.0 + 5_000_000), 100_000, &[ALL]).joined.gone;
+        assert_eq!(gone.demand_w, [934, 0]);
         let mut paired = Paired::default();
         seats.into_iter().enumerate().for_each(|(index, seat)| paired.set(index, seat));
         assert_eq!(power(&paired, 4, 100_000), (1, [[3000, 0, 200], [0; 3], [0; 3], [0; 3]]));
@@ -571,16 +538,16 @@ mod tests {
         idle.inherit(report);
         offline.inherit(report);
         offline.inherit(logged);
-        let Load { idle, silent, .. } = load(&[offline, idle], NOW, u32::MAX, &[ALL]);
-        assert_eq!((idle.up_w, silent.draw_w, silent.unsure), (3000, 2000, 0));
+        let Load { idle, joined, .. } = load(&[offline, idle], NOW, u32::MAX, &[ALL]);
+        assert_eq!((idle.up_w, joined.gone.demand_w), (3000, [2000, 0]));
     }
 
     #[test]
     fn a_carried_reading_from_the_log_is_not_taken_for_the_present() {
         let values = Values::new(970, 50_000, State(0)).carried();
         let seat = Latest::from_log(&Row { window: NOW.window(), values, ..Row::default() });
-        let Load { devices, silent, .. } = load(&[seat], NOW, u32::MAX, &[ALL]);
-        assert_eq!((devices, silent.draw_w), (0, 970));
+        let Load { devices, joined, .. } = load(&[seat], NOW, u32::MAX, &[ALL]);
+        assert_eq!((devices, joined.gone.demand_w), (0, [970, 0]));
     }
 
     #[test]
@@ -598,7 +565,7 @@ mod tests {
     fn a_reading_does_not_count_again_when_the_time_wraps_nor_stay_once_it_is_set_back() {
         let mut seat = Latest::default();
         read(&mut seat, NOW_MS, 0, State(0), 7);
-        seat.expire(ClusterTime((NOW_MS + SILENT_MS as u64) * 1000));
+        seat.expire(ClusterTime((NOW_MS + FORGOTTEN_MS as u64) * 1000));
         assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), u32::MAX, &[ALL]).devices, 0);
 
         read(&mut seat, NOW_MS + 60_000, 0, State(0), 8);

@@ -1,5 +1,6 @@
 //! What a gateway sends without waiting for a disk: its feeders' loads, and their windows of power.
 
+mod baselines;
 mod dormant;
 pub mod headroom;
 mod latest;
@@ -7,11 +8,17 @@ mod legacy;
 mod power_files;
 mod power_log;
 pub mod publisher;
+mod reading;
+mod register;
+mod sum;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use latest::{Latest, Paired};
+pub use baselines::Baselines;
+pub use latest::{Latest, MAX_SEATS, Paired};
 use nordlicht_core::loads::{Receivers, Tenure, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
@@ -20,6 +27,7 @@ use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, RegionId, Window};
 pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
+use reading::Requests;
 
 /// An aggregator that lacks loads gets so many rounds of them by its stream.
 const STREAMED_ROUNDS: u8 = 30;
@@ -31,6 +39,12 @@ pub struct LiveView {
     lacking: BTreeMap<NodeId, u8>,
     /// The devices of each of the last loads.
     pub heard: Vec<(FeederId, u32)>,
+    pub requests: Requests,
+    /// No beat has asked the relays since the last loads.
+    pub owes_requests: bool,
+    pub baselines: Baselines,
+    /// The beat on which they are next saved.
+    pub baselines_due: u64,
     sent: PowerLog,
     /// `None` if no disk keeps the windows of power.
     jobs: Option<Vec<PowerJob>>,
@@ -44,6 +58,10 @@ impl LiveView {
             aggregators: Receivers::new(),
             lacking: BTreeMap::new(),
             heard: Vec::new(),
+            requests: Requests::default(),
+            owes_requests: false,
+            baselines: Baselines::default(),
+            baselines_due: 0,
             sent: PowerLog::default(),
             jobs: None,
             pruned: Span(0),
@@ -85,6 +103,10 @@ impl LiveView {
             Some(jobs) => jobs.push(PowerJob::Repeat { to, region, windows, feeders }),
             None => out.send(to, Message::Power(PowerMessage::Repeated { region, windows, feeders })),
         }
+    }
+
+    pub fn save_baselines(&mut self) {
+        self.jobs.iter_mut().for_each(|jobs| jobs.push(PowerJob::SaveBaselines(self.baselines.clone())));
     }
 
     pub fn take_jobs(&mut self) -> Vec<PowerJob> {

@@ -1,0 +1,119 @@
+//! Sums seats into a load, and [joins](nordlicht_core::loads::join) each with its hello.
+//!
+//! One vectorised pass adds up the readings, and gives each seat a kind. Only a seat whose hello is of another kind is
+//! looked at by itself, so in calm the join costs a comparison of one byte for each seat.
+
+use std::ops::Range;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading};
+use nordlicht_core::message::control::Load;
+use nordlicht_runtime::prefetch_all;
+use nordlicht_wire::SeatId;
+
+use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
+use super::register::Register;
+
+/// So many kinds are compared at once.
+const COMPARED_AT_ONCE: usize = 16;
+
+/// A feeder's seats at one time. `latest` and the register have equally many.
+#[derive(Clone, Copy)]
+pub struct Seats<'a> {
+    pub latest: &'a [Latest],
+    pub register: &'a Register,
+    pub time: ClusterTime,
+    /// The most that one device is believed.
+    pub most_w: u32,
+    /// The seats that have a device at this time, in order. Any other has a demand only while it is heard.
+    pub taken: &'a [Range<SeatId>],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sum {
+    pub load: Load,
+    /// How many seats have a reading or a hello, and are not heard.
+    pub unheard: u32,
+}
+
+impl Seats<'_> {
+    pub fn sum_all(&self) -> Sum {
+        self.sum(self.latest, self.register.kinds(), |place| place as SeatId)
+    }
+
+    /// As if all others were usual seats that add nothing.
+    pub fn sum_some(&self, seats: &[SeatId]) -> Sum {
+        let latest = Vec::from_iter(seats.iter().map(|seat| self.latest[*seat as usize]));
+        let kinds = Vec::from_iter(seats.iter().map(|seat| self.register.kinds()[*seat as usize]));
+        self.sum(&latest, &kinds, |place| seats[place])
+    }
+
+    fn sum(&self, latest: &[Latest], hello_kinds: &[u8], seat_at: impl Fn(usize) -> SeatId) -> Sum {
+        assert_eq!(latest.len(), hello_kinds.len(), "the register has every seat");
+        let mut load = Load { time: self.time, joined: self.register.sums(), ..Load::default() };
+        let (now_ms, mut kinds, mut ages_ms, mut unheard) =
+            (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
+        let chunks = latest.chunks(SUMMED_AT_ONCE).zip(hello_kinds.chunks(SUMMED_AT_ONCE));
+        for (first, (latest, hello_kinds)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
+            prefetch_all(latest);
+            let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
+            // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
+            let mut sifted: Option<Vec<Latest>> = None;
+            for place in differing(&kinds[..latest.len()], hello_kinds) {
+                let (reading, hello) = self.words(seat_at(first + place));
+                if (reading.is_some() || hello.is_some())
+                    && !load.joined.place(reading.as_ref(), hello.as_ref(), 1)
+                {
+                    unheard += 1;
+                    if reading.is_some_and(|it| it.age_ms < HEARD_MS) {
+                        sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
+                    }
+                }
+            }
+            if let Some(sifted) = sifted {
+                heard = heard_among(&sifted, now_ms, self.most_w, &mut kinds);
+            }
+            ages_ms += heard.add_to(&mut load);
+        }
+        load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
+        Sum { load, unheard }
+    }
+
+    #[inline]
+    fn words(&self, seat: SeatId) -> (Option<Reading>, Option<Hello>) {
+        let (reading, hello) =
+            (self.latest[seat as usize].reading(self.time, self.most_w), self.register.hello(seat));
+        let next = self.taken.partition_point(|it| it.end <= seat);
+        if self.taken.get(next).is_some_and(|it| it.contains(&seat)) {
+            return (reading, hello);
+        }
+        (reading.filter(|it| it.age_ms < HEARD_MS), hello.map(|it| Hello { baseline_w: 0, ..it }))
+    }
+
+    /// For how long time alone leaves a seat in the part that it is in, if that is [`Joined::gone`] or none. Otherwise 0.
+    pub fn steady_ms(&self, seat: SeatId) -> u64 {
+        let read_ms = self.latest[seat as usize].read_ms_ago(self.time).filter(|it| *it < FORGOTTEN_MS);
+        if read_ms.is_some_and(|it| it < QUIET_MS)
+            || self.register.hello(seat).is_some_and(|it| it.age_ms < QUIET_MS)
+        {
+            return 0;
+        }
+        read_ms.map_or(u64::MAX, |age_ms| (FORGOTTEN_MS - age_ms) as u64)
+    }
+
+    /// Puts a seat that is [steady](Self::steady_ms) in its part. Returns whether it has any word.
+    pub fn place_steady(&self, seat: SeatId, joined: &mut Joined) -> bool {
+        let (reading, hello) = self.words(seat);
+        let is_heard = joined.place(reading.as_ref(), hello.as_ref(), 1);
+        assert!(!is_heard, "seat {seat} is not steady");
+        reading.is_some() || hello.is_some()
+    }
+}
+
+/// The places at which two equally long lists differ.
+fn differing<'a>(one: &'a [u8], other: &'a [u8]) -> impl Iterator<Item = usize> + 'a {
+    let (blocks, others) = (one.as_chunks::<COMPARED_AT_ONCE>().0, other.as_chunks::<COMPARED_AT_ONCE>().0);
+    let unequal = blocks.iter().zip(others).enumerate().filter(|(_, (block, other))| block != other);
+    let places = unequal.flat_map(|(index, _)| index * COMPARED_AT_ONCE..(index + 1) * COMPARED_AT_ONCE);
+    places.chain(blocks.len() * COMPARED_AT_ONCE..one.len()).filter(|place| one[*place] != other[*place])
+}
