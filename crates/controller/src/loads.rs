@@ -4,41 +4,16 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use nordlicht_core::loads::{LoadList, Tenure};
-use nordlicht_core::message::control::Load;
-use nordlicht_core::{ClusterMap, Mono, Outbox, Role};
-use nordlicht_wire::{FeederId, RegionId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use nordlicht_core::loads::LoadList;
+use nordlicht_core::{Mono, Outbox, Role};
+use nordlicht_wire::RegionId;
+use rustc_hash::FxBuildHasher;
 
 use crate::Controller;
 use crate::region::AT_EASE;
 
 /// A controller is informed for this long after the time of a load that an aggregator sent it.
 const FRESH: Duration = Duration::from_millis(700);
-
-/// Who owns each feeder, by the newest map that this controller or any sender has.
-///
-/// A gateway that has missed its deposition goes on sending loads, in which the devices that have left it look silent.
-#[derive(Default)]
-pub struct Owners(FxHashMap<FeederId, Tenure>);
-
-impl Owners {
-    fn admits(&mut self, map: &ClusterMap, feeder: FeederId, sender: Tenure) -> bool {
-        let placed = map.placement(feeder).map(|it| Tenure { map_version: map.version, gateway: it.owner });
-        let newest = self.0.entry(feeder).or_insert(sender);
-        for other in placed.into_iter().chain([sender]) {
-            *newest = std::cmp::max_by_key(other, *newest, |it| it.map_version);
-        }
-        newest.gateway == sender.gateway
-    }
-
-    /// The loads of the feeders that their sender owns.
-    fn sift(&mut self, map: &ClusterMap, loads: &LoadList) -> Vec<Load> {
-        let (mut loads, sender) = loads.unpack();
-        loads.retain(|load| sender.is_none_or(|sender| self.admits(map, load.feeder, sender)));
-        loads
-    }
-}
 
 impl Controller {
     pub(crate) fn on_loads(
@@ -70,34 +45,5 @@ impl Controller {
                 out.send(rival, loads.message(id));
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nordlicht_core::message::packed::Packed;
-    use nordlicht_core::settings::Droop;
-    use nordlicht_core::{Placement, Settings};
-
-    use super::*;
-
-    #[test]
-    fn a_deposed_gateways_loads_are_dropped_whoever_has_the_newer_map() {
-        let map = |version, owner| ClusterMap {
-            version,
-            nodes: Default::default(),
-            placements: vec![Placement { epoch: version, owner, copy: 2, relays: [0, 1] }],
-            owners: Vec::new(),
-            roster_version: 1,
-            settings: Settings::new(1, Droop::default()),
-        };
-        let mut owners = Owners::default();
-        let mut is_taken = |map: ClusterMap, map_version, gateway| {
-            let lists = Packed::with_trailer([Load::default()], &Tenure { map_version, gateway });
-            !owners.sift(&map, &LoadList::Joined(lists[0].clone())).is_empty()
-        };
-        assert!(is_taken(map(5, 0), 3, 0), "an owner needs no new map");
-        assert!(is_taken(map(5, 0), 6, 1) && !is_taken(map(5, 0), 5, 0));
-        assert!(!is_taken(map(7, 0), 6, 1) && is_taken(map(7, 0), 7, 0));
     }
 }

@@ -20,6 +20,11 @@ const LASTING: Duration = Duration::from_secs(1);
 /// So a rise that has ended unseen leaves a feeder about half of its limit.
 const MOST_AHEAD: f32 = 0.5;
 
+/// An unheard device tells of a new baseline only once that has moved by 5%. A rising one has half of that untold.
+const UNTOLD: f32 = 0.025;
+/// A device whose baseline goes on rising tells so within about this time.
+const RETOLD: Duration = Duration::from_secs(1);
+
 /// Towards one limit, in shares of it.
 #[derive(Clone, Copy, Default)]
 pub struct Rise {
@@ -47,5 +52,27 @@ impl Rise {
             return 0.0;
         }
         ((self.per_s - BORNE) * (2 * age + ROUND / 2).as_secs_f32()).clamp(0.0, MOST_AHEAD)
+    }
+}
+
+/// The part of a rise that hellos have yet to tell. No reading shows it, so it is allowed for just after they have told of one.
+#[derive(Clone, Copy)]
+pub struct Untold {
+    /// The feeder's demand by its devices' word, and the same without the rises of the last moments.
+    said_w: f32,
+    settled_w: f32,
+}
+
+impl Untold {
+    /// With the demand that the next load says.
+    pub fn after(last: Option<Self>, elapsed: Duration, said_w: f32) -> Self {
+        let kept = (-elapsed.div_duration_f32(RETOLD)).exp();
+        let settled_w = last.map_or(said_w, |last| last.said_w - kept * (last.said_w - last.settled_w));
+        Self { said_w, settled_w: settled_w.min(said_w) }
+    }
+
+    /// What to add to the demand, of which hellos have told `told_w`.
+    pub fn watts(self, told_w: f32) -> f32 {
+        (UNTOLD * told_w.max(0.0)).min(self.said_w - self.settled_w)
     }
 }

@@ -274,17 +274,6 @@ fn it_adds_to_the_relief_of_weak_or_strong_devices_and_the_aggregators_are_told_
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_loops_miss_rarely() {
-    let mut region = dispatching(&region(&[BATTERIES]), 0.2);
-    region.feeders[0] =
-        Feeder { unheard: (0.0..99.0, 1.0), ..Feeder::of(&[Make { says: Some(1.4), ..BATTERIES }]) };
-    let miss = region.run(40.0).miss(22.0..40.0, region.dispatch_w);
-    assert!(miss < 0.1, "it has got worse: {miss:.3}");
-    assert!(miss < 0.05, "known issue: beside weak devices that nobody hears, it is missed by {miss:.3}");
-}
-
-#[test]
 fn weak_devices_are_made_up_for_beside_a_feeder_that_nobody_hears() {
     let mut region = region(&[Make { says: Some(1.3), ..BATTERIES }]);
     region.feeders[0] = Feeder { unheard: (0.0..99.0, 1.0), ..Feeder::of(&[BATTERIES]) };

@@ -522,6 +522,7 @@ fn a_demand_that_moves_in_waves_is_followed_while_nobody_is_heard() {
             region.run(60.0).over_limit_s()
         };
         let over_s = (0..53).map(longest_s).fold(0.0, f64::max);
+        println!("WAVES {share} {unheard} {over_s}");
         assert!(over_s < 2.0, "{over_s:.2} s at {share}, with {unheard} unheard");
     }
 }

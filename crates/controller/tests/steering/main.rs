@@ -13,3 +13,4 @@ mod outsized;
 mod seeded;
 mod silence;
 mod slowness;
+mod undecidable;

@@ -1,7 +1,9 @@
 //! How feeders' loads leave a gateway, and reach the controllers.
 
+pub mod extent;
 pub mod join;
 pub mod legacy;
+mod owners;
 
 use std::collections::BTreeMap;
 
@@ -9,6 +11,7 @@ use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use self::legacy::UnjoinedLoad;
+pub use self::owners::Owners;
 use crate::message::control::{ControlMessage, Load};
 use crate::message::packed::Packed;
 use crate::{Message, NodeId, Outbox};

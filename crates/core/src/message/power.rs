@@ -26,7 +26,7 @@ pub enum PowerMessage {
     Silent { feeder: FeederId, seats: Vec<SilentSeat> },
     /// A region's holder to its aggregators, with each command.
     Reach { region: RegionId, time: ClusterTime, reach: Reach },
-    /// A region's holder to its standbys, as often as `Learned`.
+    /// Only controllers of 0.5.1 send and read this.
     Unseen { region: RegionId, feeders: Vec<Unseen> },
     /// A region's holder to its standbys, a few times a second: what a standby that has just started can't know.
     Learned { region: RegionId, feeders: Vec<Learned> },
@@ -161,7 +161,7 @@ pub struct Learned {
     pub demand_w: [f32; 2],
 }
 
-/// The demand of a feeder's devices that only relays had heard, and whose tickets have ended.
+/// What a controller of 0.5.1 remembered of a feeder's devices that only relays had heard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Unseen {
     pub feeder: FeederId,

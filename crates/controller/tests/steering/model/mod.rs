@@ -5,6 +5,7 @@ mod run;
 
 use std::ops::Range;
 
+use nordlicht_core::loads::extent::LoadRange;
 use nordlicht_core::message::control::Standing;
 use nordlicht_wire::Class;
 
@@ -133,6 +134,8 @@ pub struct Feeder {
     pub off: Range<f64>,
     /// When a gateway that knows only its silent devices takes it over.
     pub new_gateway_s: Vec<f64>,
+    /// When its gateway has no copy of the relays' register.
+    pub unjoined: Range<f64>,
 }
 
 impl Feeder {
@@ -153,6 +156,7 @@ impl Feeder {
             deaf: NEVER,
             off: NEVER,
             new_gateway_s: Vec::new(),
+            unjoined: NEVER,
         }
     }
 
@@ -275,6 +279,8 @@ pub struct Moment {
     /// As of the last command.
     pub standing: Standing,
     pub relief_w: f64,
+    /// What an aggregator publishes of the first feeder, by its last whole load.
+    pub range: Option<LoadRange>,
 }
 
 pub struct Trace(pub Vec<Moment>);
@@ -307,6 +313,24 @@ impl Trace {
     pub fn reserve_miss(&self, seconds: Range<f64>, watts: f64) -> f64 {
         let up_w = |moment: &Moment| moment.standing.reserve.iter().map(|it| it.up_w as f64).sum::<f64>();
         self.span(seconds, |moment| (up_w(moment) / watts - 1.0).abs()).1
+    }
+
+    /// For how long the first feeder's load `is_off` without a mark whose range has that load, within 3% of the limit.
+    pub fn unmarked_s(&self, limit_w: f64, seconds: Range<f64>, is_off: impl Fn(f64) -> bool) -> f64 {
+        let is_marked = |moment: &&Moment| {
+            moment.range.is_some_and(|range| {
+                let (least, most) = (range.least_w as f64 / limit_w, range.most_w as f64 / limit_w);
+                let is_shown = range.may_be_beyond(limit_w as u64)
+                    || range.is_wide(limit_w as u64) && moment.loads[0].abs() <= 1.0;
+                is_shown && (least - 0.03..most + 0.03).contains(&moment.loads[0])
+            })
+        };
+        self.within(seconds).filter(|it| is_off(it.loads[0]) && !is_marked(it)).count() as f64 * TICK_S
+    }
+
+    /// Whether the devices of both runs got the same orders throughout.
+    pub fn has_orders_of(&self, other: &Self) -> bool {
+        self.0.iter().map(|it| &it.orders).eq(other.0.iter().map(|it| &it.orders))
     }
 
     /// The longest time that the first feeder stayed 2% beyond its limit without the full order.

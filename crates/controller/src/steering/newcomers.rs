@@ -1,0 +1,65 @@
+//! The push on a feeder whose counted headroom has just grown.
+//!
+//! All devices of a feeder get one order. The earlier ones may be slow to let go of their room, or may have just lost
+//! their links and keep the old order for its hold. So the push starts again from the room that is free, and rises as
+//! loads show more. The price is a dip, which `journal/bugs/newcomers-overload-beside-lost-link.md` measures.
+
+use nordlicht_core::Mono;
+
+use super::HOLD;
+use super::feeder::{ROUND, share};
+
+/// Newcomers get the free room up to this share of the limit. The rest is for the lag of the loads.
+const FREE_UP_TO: f32 = 0.985;
+
+/// What a load shows of the room towards one limit. Watts are positive towards that limit.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    pub limit_w: f32,
+    /// What the heard devices draw, and what those drew that have only just fallen silent.
+    pub heard_w: f32,
+    pub fading_w: f32,
+    /// The demand and the headroom of the unheard devices.
+    pub unheard_w: f32,
+    pub unheard_headroom_w: f32,
+    /// The highest push that devices have been told of late.
+    pub push: f32,
+}
+
+impl Room {
+    /// The room that no device may be taking. Unheard devices that were `earlier` may still hold the push of that time.
+    fn free_w(self, earlier: Self) -> f32 {
+        let kept_w =
+            earlier.unheard_headroom_w.min(self.unheard_headroom_w) * (earlier.push - self.push).max(0.0);
+        let unmeasured_w = self.unheard_w + self.push * self.unheard_headroom_w + kept_w;
+        (FREE_UP_TO * self.limit_w - self.heard_w - unmeasured_w.max(self.fading_w)).max(0.0)
+    }
+}
+
+/// Headroom that was counted while its feeder had no free room for all of it.
+#[derive(Clone, Copy)]
+pub struct Newcomers {
+    headroom_w: f32,
+    /// The highest push so far.
+    pub push: f32,
+    /// The room before they came, and when the commands of that time have ended.
+    earlier: (Room, Mono),
+}
+
+impl Newcomers {
+    /// Adds `more_w` of headroom to any that is still `waiting`. `None` if the full order fits.
+    pub fn join(waiting: Option<Self>, now: Mono, room: Room, more_w: f32) -> Option<Self> {
+        let earlier =
+            waiting.map(|it| it.earlier).filter(|it| now < it.1).unwrap_or((room, now + HOLD + ROUND));
+        let (headroom_w, push) = waiting.map_or((0.0, 1.0), |it| (it.headroom_w, it.push));
+        let push = push.min(share(room.free_w(earlier.0), more_w));
+        (push < 1.0).then_some(Self { headroom_w: headroom_w + more_w, push, earlier })
+    }
+
+    /// Raises the push by the free room of a load that comes so many `rounds` after the last.
+    pub fn on_load(self, at: Mono, room: Room, rounds: f32) -> Option<Self> {
+        let earlier = if at < self.earlier.1 { self.earlier.0 } else { room };
+        let push = self.push + rounds * room.free_w(earlier) / self.headroom_w;
+        (push < 1.0).then_some(Self { push, ..self })
+    }
+}
