@@ -15,3 +15,6 @@
 **Cost:** a chunk with such cells has format 6, until it is final. The revision falls once, as api.md allows for readings that no gateway can give.
 
 **Left:** until then the windows count those readings, and need not be `stale`. Counts that an earlier build has saved have no mark.
+
+**Since 0.6** the revision no longer falls. The window keeps the higher count and is named as a `possible` loss, because the same evidence is all that shows [an old snapshot](../no-count-falls.md).
+The test is now `unacked_readings_that_were_counted_from_a_log_that_is_then_lost_are_a_possible_loss`.

@@ -4,10 +4,10 @@
 
 **Shows:** one feeder loses both logs. Another feeder of its region loses nothing, and its windows of that time are neither `stale` nor ever `final`. In another region they become `final`.
 
-**Promise:** api.md, a window becomes `final` after 18 to 28 minutes, and "never does if some of its readings are lost".
+**Promise:** api.md said that a window becomes `final` after 18 to 28 minutes, unless "some of its readings are lost". It now says that a loss anywhere in the region prevents it. No answer is wrong, so this is a limit.
 
 **Cause:** a stored row has one grade for its region. `aggregator/src/history/recount.rs`, `grade_rows`, names the feeders that are sound, but not those that are final.
-[sound-feeders-stale-for-good](sound-feeders-stale-for-good.md) has this as a cost, and the manual doesn't.
+[sound-feeders-stale-for-good](sound-feeders-stale-for-good.md) has this as a cost.
 
 **Considered, and not built:**
 

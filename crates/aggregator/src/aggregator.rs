@@ -12,7 +12,7 @@ use nordlicht_core::message::lease::LeaseMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::message::windows::{Publish, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{RegionId, Window};
 
@@ -366,7 +366,12 @@ impl Aggregator {
             let Some(region) = self.regions.get_mut(&part.region) else { continue };
             let (feeders, mut all_kept) = (region.feeds.feeders().len(), true);
             self.counters.feeder_windows += part.windows.len() as u64;
-            for new in &part.windows {
+            // What turns up for closed time is late, and no total counts it.
+            let is_closed = |it: &&FeederWindow| {
+                let catalogue = self.cluster.catalogue().filter(|known| it.window < known.cut_until);
+                catalogue.is_some_and(|known| known.is_closed(&[it.feeder], &(it.window..it.window.plus(1))))
+            };
+            for new in part.windows.iter().filter(|it| !is_closed(it)) {
                 match fleet.layout.place(new.feeder).filter(|(of, _)| *of == part.region) {
                     Some((_, place)) if region.recent.revise(new.window, (place, feeders), new.totals) => {}
                     // A window that is too far ahead, or a feeder that is too new, must be asked for again.

@@ -80,6 +80,10 @@ pub struct Aggregate {
     /// Cluster time then differed from the servers' wall clocks, so the window may have the wrong date.
     #[serde(with = "only_in_text", default)]
     pub time_unsure: bool,
+    /// Readings of this period have turned up after it was closed. Any of this window's are not counted here: pages of
+    /// readings list them as `late`.
+    #[serde(with = "only_in_text", default)]
+    pub late: bool,
     /// Under 90% of the enrolled devices are in `median_hz`, which leaves out carried readings.
     #[serde(with = "only_in_text", default)]
     pub median_partial: bool,
@@ -239,6 +243,8 @@ impl<'de> Deserialize<'de> for Aggregate {
 /// The fields of an [`Aggregate`] that few windows have, with its place in the reply. In postcard they follow the rest.
 /// A window whose median alone is partial is listed twice, which release 0.5.0 doesn't mind.
 type Rare = (usize, Option<StaleCause>, u64, bool);
+/// In place of the conflicts, in an entry that goes before a `late` window's own. Release 0.5 overwrites that entry.
+const LATE: u64 = u64::MAX;
 
 /// Postcard has the `$windows` of `$reply`, its other fields, and then the windows' [`Rare`] fields.
 macro_rules! with_rare_fields_last {
@@ -250,9 +256,10 @@ macro_rules! with_rare_fields_last {
                 }
                 let all = self.$windows.iter().enumerate();
                 let rare = Vec::<Rare>::from_iter(all.flat_map(|(place, it)| {
-                    let has_any = (it.stale_cause, it.conflicts, it.time_unsure) != Default::default();
+                    let has_any = (it.stale_cause, it.conflicts, it.time_unsure, it.late) != Default::default();
                     let times = if it.median_partial && !it.partial { 2 } else { has_any.into() };
-                    std::iter::repeat_n((place, it.stale_cause, it.conflicts, it.time_unsure), times)
+                    let own = std::iter::repeat_n((place, it.stale_cause, it.conflicts, it.time_unsure), times);
+                    it.late.then_some((place, None, LATE, false)).into_iter().chain(own)
                 }));
                 (&self.$windows, $(&self.$field,)* rare).serialize(to)
             }
@@ -268,6 +275,10 @@ macro_rules! with_rare_fields_last {
                 let mut last = None;
                 for (place, cause, conflicts, time_unsure) in rare {
                     let it = reply.$windows.get_mut(place).ok_or_else(|| D::Error::custom("no such window"))?;
+                    if conflicts == LATE {
+                        it.late = true;
+                        continue;
+                    }
                     (it.stale_cause, it.conflicts, it.time_unsure) = (cause, conflicts, time_unsure);
                     it.median_partial |= last.replace(place) == Some(place);
                 }

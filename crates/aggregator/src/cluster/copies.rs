@@ -303,6 +303,11 @@ impl Copies {
         }
     }
 
+    /// See [`Catalogue::awaits_comparison`]. It is no [lack](Self::lack), which would hold that very count up.
+    pub fn awaits_comparison(&self, windows: &Range<Window>) -> bool {
+        self.catalogue().is_some_and(|it| it.awaits_comparison(windows))
+    }
+
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         self.lack(feeder, windows).is_some()
     }

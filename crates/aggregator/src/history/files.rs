@@ -95,8 +95,6 @@ pub struct Counters {
     pub handed_over: AtomicU64,
     pub write_failures: AtomicU64,
     pub dropped: AtomicU64,
-    /// Those that windows had counted before they became final, and that the sealed files lack.
-    pub unsealed_readings: AtomicU64,
     /// The writer's ticks.
     pub(super) ticks: AtomicU64,
     /// They have stopped.
@@ -151,7 +149,6 @@ impl HistoryStore {
             ("history_repaired_chunks", &self.counters.repaired),
             ("history_handed_over_chunks", &self.counters.handed_over),
             ("history_write_failures", &self.counters.write_failures),
-            ("history_unsealed_readings", &self.counters.unsealed_readings),
             ("history_dropped_chunks", &self.counters.dropped),
         ];
         report.counters.extend(counters.map(|(name, count)| (name.to_owned(), count.load(Relaxed))));

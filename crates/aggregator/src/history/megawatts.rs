@@ -76,7 +76,10 @@ impl RegionHistory {
     /// All that it has of a chunk, saved or not. `None` if the disk may give more later.
     fn known(&mut self, now: Mono, key: ChunkKey) -> Option<Chunk> {
         let mut chunk = self.check(now, key).ok()?.unwrap_or_else(|| Chunk::empty(key));
-        [&self.unsaved, &self.logs].into_iter().filter_map(|it| it.get(&key)).for_each(|it| chunk.merge(it));
+        [&self.unsaved, &self.logs]
+            .into_iter()
+            .filter_map(|it| it.get(&key))
+            .for_each(|it| _ = chunk.merge(it));
         Some(chunk)
     }
 }

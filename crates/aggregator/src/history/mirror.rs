@@ -69,7 +69,7 @@ impl Mirror {
         let mut all = BTreeMap::<ChunkKey, Chunk>::new();
         for chunk in self.logs.get(hour)?.iter().map(|bytes| format::decode(bytes)) {
             let chunk = chunk.map_err(io::Error::other)?;
-            all.entry(chunk.key).and_modify(|it| it.merge(&chunk)).or_insert(chunk);
+            all.entry(chunk.key).and_modify(|it| _ = it.merge(&chunk)).or_insert(chunk);
         }
         let load = |key| files.load(key).map_err(io::Error::other);
         let (mut lacking, mut has_grown) = (Vec::new(), false);

@@ -4,6 +4,7 @@ mod absences;
 pub mod archived;
 mod aside;
 mod assignment;
+mod comparison;
 mod damage;
 mod files;
 pub(crate) mod format;

@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_api::reply::Step;
+use nordlicht_api::reply::{StaleCause, Step};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::{self, QueryMessage};
-use nordlicht_core::ranges::{hull, without};
+use nordlicht_core::ranges::{hull, overlap, without};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -203,6 +203,31 @@ impl Recount {
         !self.round.is_empty() || !self.counts.is_empty() || self.postponed.is_some()
     }
 
+    /// Whether `windows` are closed, or lost, and all that can be counted of them has been.
+    pub fn has_counted(&self, windows: &Range<Window>) -> bool {
+        let Some((copies, catalogue)) = self.copies.as_deref().and_then(|it| Some((it, it.catalogue()?)))
+        else {
+            return false;
+        };
+        let is_idle = !self.is_counting() && self.retry.is_none() && self.next_from == self.until;
+        if !is_idle || !self.feeders.iter().all(|it| catalogue.is_closed_but_for_losses(*it, windows)) {
+            return false;
+        }
+        let lack = copies.lack_in(windows);
+        key(self.until).windows().start >= windows.end
+            && self.feeders.iter().all(|it| matches!(lack(*it), None | Some(StaleCause::Lost)))
+    }
+
+    /// Whether a stored chunk has readings that a restore may have lost unnoticed. It is then counted even if it is
+    /// final, or if no file is left of its time.
+    fn must_compare(&self, key: ChunkKey, catalogue: &Catalogue, files: &RegionFiles) -> bool {
+        let windows = key.windows();
+        catalogue.uncompared().is_some_and(|it| overlap(&it, &windows))
+            && files.summary(key).is_some_and(|it| it.readings > 0)
+            && catalogue.is_closed(&self.feeders, &windows)
+            && !self.feeders.iter().all(|it| catalogue.has_file_from_before_restore(*it, &windows))
+    }
+
     /// The windows of the chunks that are next, or on their way. Retention leaves the rest of their minutes until they have come.
     pub fn at_hand(&self) -> Range<Window> {
         let end = self.counts.first().map_or(self.round.end, |count| count.chunk.key.number + 1);
@@ -337,7 +362,8 @@ impl Recount {
     ) -> u64 {
         let key = key(self.round.end - 1);
         let (windows, summary) = (key.windows(), files.summary(key));
-        if summary.is_some_and(|it| it != ChunkSummary::default() && key.is_final(it)) {
+        let must_compare = self.must_compare(key, catalogue, files);
+        if summary.is_some_and(|it| it != ChunkSummary::default() && key.is_final(it)) && !must_compare {
             self.round.end -= 1;
             return 0;
         }
@@ -361,7 +387,7 @@ impl Recount {
                 self.begin(key, copies, catalogue);
                 return LIGHT_READINGS / if self.was_light { UNSEALED_AT_ONCE } else { 1 };
             }
-            _ if in_files.is_empty() && is_blank => self.begin(key, copies, catalogue),
+            _ if in_files.is_empty() && (is_blank || must_compare) => self.begin(key, copies, catalogue),
             _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.around(windows.start).0;
                 let until = earlier.map_or(Window(0), |period| period.end).max(logged_until);

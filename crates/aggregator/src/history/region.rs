@@ -15,6 +15,7 @@ use nordlicht_core::{Message, Mono, NodeState, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use super::absences::Survey;
+use super::comparison::Shortfalls;
 use super::files::{Entry, FileError, RegionFiles};
 use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
@@ -22,7 +23,7 @@ use super::{Assignment, format};
 use crate::live::recent::KEPT_WINDOWS;
 use crate::query::reader::Reader;
 use crate::window::balance::Balance;
-use crate::window::chunk::{Chunk, ChunkKey};
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Shortfall};
 
 /// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
 const MAX_UNSAVED: usize = 128;
@@ -70,6 +71,7 @@ pub struct RegionHistory {
     /// The peers of which all that was fetched is on the disk.
     fetched_from: Vec<u16>,
     pub(super) recount: Recount,
+    shortfalls: Shortfalls,
     pub(super) handover: Option<Handover>,
     scrubbed: Option<ChunkKey>,
 }
@@ -102,6 +104,7 @@ impl RegionHistory {
             differing: BTreeSet::new(),
             fetched_from: Vec::new(),
             recount: Recount::default(),
+            shortfalls: Shortfalls::default(),
             handover: None,
             scrubbed: None,
         }
@@ -116,7 +119,7 @@ impl RegionHistory {
 
     /// Merges a chunk into what is stored, at a later tick.
     pub fn save(&mut self, chunk: Chunk) {
-        hold(&mut self.unsaved, chunk, &self.files);
+        self.shortfalls.note(hold(&mut self.unsaved, chunk, &self.files));
     }
 
     pub fn save_log(&mut self, chunk: Chunk) {
@@ -194,7 +197,14 @@ impl RegionHistory {
                 return Some(FilesMessage::Fetched { asked, files });
             }
             FilesMessage::Fetched { asked, files } => {
-                for chunk in files.iter().filter_map(|bytes| format::decode(bytes).ok()) {
+                for mut chunk in files.iter().filter_map(|bytes| format::decode(bytes).ok()) {
+                    // Of two final rows the stored one stands, so a peer's higher count must first take that mark back.
+                    let is_outnumbered = |own: ChunkSummary| {
+                        chunk.key.is_final(own) && own.readings < chunk.summary().readings
+                    };
+                    if self.files.summary(chunk.key).is_some_and(is_outnumbered) {
+                        chunk.rows.iter_mut().for_each(|(grade, _)| *grade = Grade::Open.min(*grade));
+                    }
                     self.files.counters.repaired.fetch_add(1, Relaxed);
                     // The peer may leave before the gateways have answered it.
                     if Balance::falls_short_in(chunk.summary()) {
@@ -275,6 +285,9 @@ impl RegionHistory {
         self.fetched_from = self.repair.caught_up_with();
         // Another aggregator's chunk costs less than the gateways' logs.
         let recounts = self.repair.is_done() && self.recount(now, assignment, out);
+        if self.repair.is_done() && self.unsaved.is_empty() {
+            self.shortfalls.tell(now, (region, &self.recount), assignment, out);
+        }
         // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
         let is_alone = !self.fetched_from.iter().any(|it| owners.serving.contains(it));
         let is_awaited = match owners.joining == Some(assignment.me) {
@@ -371,7 +384,7 @@ impl RegionHistory {
     pub(super) fn write(&mut self, now: Mono, mut chunk: Chunk) -> Result<(), Chunk> {
         let key = chunk.key;
         self.handover = None;
-        self.logs.get(&key).inspect(|log| chunk.merge(log));
+        self.logs.get(&key).inspect(|log| _ = chunk.merge(log));
         // A file that seemed to be gone may be back.
         let stored = match self.files.read(key) {
             Err(error) if error.is_gone() && self.files.summary(key).is_none() => Ok(None),
@@ -388,17 +401,9 @@ impl RegionHistory {
                 {
                     self.want_megawatts(key);
                 }
-                chunk.merge(stored);
+                self.shortfalls.note(chunk.merge(stored));
             }
             let summary = chunk.summary();
-            let counted = stored.as_ref().map_or(0, |it| it.summary().readings);
-            if let Some(missing @ 1..) = counted.checked_sub(summary.readings) {
-                tracing::warn!(
-                    "{}: the sealed files lack {missing} readings that were counted",
-                    key.file_name()
-                );
-                self.files.counters.unsealed_readings.fetch_add(missing, Relaxed);
-            }
             // An earlier release has weighed megawatts differently in the header.
             let is_stored = stored.as_ref() == Some(&chunk) && self.files.summary(key) == Some(summary);
             if is_stored || summary == ChunkSummary::default() { Ok(()) } else { self.files.store(&chunk) }
@@ -453,12 +458,14 @@ impl RegionHistory {
     }
 }
 
-fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFiles) {
-    unsaved.entry(chunk.key).and_modify(|held| held.merge(&chunk)).or_insert(chunk);
+fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFiles) -> Vec<Shortfall> {
+    let mut shortfalls = Vec::new();
+    unsaved.entry(chunk.key).and_modify(|held| shortfalls = held.merge(&chunk)).or_insert(chunk);
     if unsaved.len() > MAX_UNSAVED {
         unsaved.pop_first();
         files.counters.dropped.fetch_add(1, Relaxed);
     }
+    shortfalls
 }
 
 /// What the operator lets history take. `None` sets no limit.

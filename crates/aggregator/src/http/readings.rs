@@ -87,6 +87,7 @@ async fn readings(
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
         causes.extend([
             copies.lack(feeder, &wanted),
+            copies.awaits_comparison(&wanted).then_some(StaleCause::Restore),
             (!copies.is_agreed(feeder)).then_some(StaleCause::Handover),
             copies.may_have_moved(&wanted, view.time).then_some(StaleCause::CutOff),
         ]);

@@ -230,6 +230,7 @@ impl RegionView {
             let is_clear = |window: &Window| {
                 (self.memory_from()..self.roster_until).contains(window)
                     && group.places.clone().all(|place| self.doubts()[place].of(*window).next().is_none())
+                    && !self.copies.awaits_comparison(&(*window..window.plus(1)))
                     && !self.copies.may_have_undone(&(*window..window.plus(1)), |_| false)
             };
             let own = marked[marked.partition_point(|(id, _)| *id < group.id)..].iter();
@@ -310,15 +311,13 @@ impl RegionView {
                 watt_eighths += cell.watt_eighths;
                 frequency_sum_mhz += cell.frequency_sum_mhz;
             }
-            let roster = match self.may_be_undone(group, &windows, &found.row) {
+            let is_counted = found.live.is_none() && found.stored == Grade::Final;
+            let is_uncompared = !is_counted && self.copies.awaits_comparison(&windows);
+            let roster = match is_uncompared || self.may_be_undone(group, &windows, &found.row) {
                 true => Some(StaleCause::Restore),
                 false => (windows.end > self.roster_until).then_some(StaleCause::Roster),
             };
-            let mut least = if found.live.is_none() && found.stored == Grade::Final {
-                Certainty::Final
-            } else {
-                Certainty::Open
-            };
+            let mut least = if is_counted { Certainty::Final } else { Certainty::Open };
             // Without any doubt, one feeder stands for all whose count is plausible.
             let is_doubted = |live: &Range<Window>| {
                 self.doubts().iter().any(|it| it.causes(live.clone()).next().is_some())
@@ -357,6 +356,8 @@ impl RegionView {
                 stale: stale_cause.is_some(),
                 stale_cause,
                 time_unsure: self.map.settings.is_time_unsure(&windows),
+                late: (self.copies.catalogue())
+                    .is_some_and(|it| it.has_late(&self.feeders[group.places.clone()], &windows)),
                 is_final: least == Certainty::Final,
                 revision: readings,
                 frequency_hz: (readings > 0).then(|| frequency_sum_mhz as f64 / (readings * 1000) as f64),

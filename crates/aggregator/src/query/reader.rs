@@ -247,7 +247,10 @@ impl<'a> Reader<'a> {
         let Ok(Some(chunk)) = self.chunk(Step::Window, window) else { return found };
         let (grade, stored) = &chunk.rows[chunk.key.row_of(window)];
         if is_old && found.row != *stored {
-            Arc::make_mut(&mut found.row).merge(Grade::Open, (*grade, stored));
+            let (_, short) = Arc::make_mut(&mut found.row).merge(Grade::Open, (*grade, stored));
+            if !short.is_empty() {
+                return found;
+            }
         } else if stored.balance > found.row.balance {
             Arc::make_mut(&mut found.row).balance = stored.balance;
         }

@@ -254,10 +254,11 @@ impl View {
     /// `read_from` is for `windows`, or else for all time.
     pub fn placements(&self, copies: &Copies, windows: Option<Range<Window>>) -> Placements {
         let all = (0..=FeederId::MAX).take(self.map.placements.len());
-        let may_have_left = windows.as_ref().is_some_and(|asked| copies.may_have_left(asked));
+        let may_lack_any =
+            windows.as_ref().is_some_and(|it| copies.may_have_left(it) || copies.awaits_comparison(it));
         let lack = windows.as_ref().map(|asked| copies.lack_in(asked));
         let lacks = |it: &FeederId| lack.as_ref().is_some_and(|lack| lack(*it).is_some());
-        let lacking = all.filter(|it| may_have_left || lacks(it)).collect();
+        let lacking = all.filter(|it| may_lack_any || lacks(it)).collect();
         let miscounts =
             windows.iter().zip(copies.catalogue()).flat_map(|(asked, it)| it.recalled.miscounts(asked));
         let undone_regions = Vec::from_iter(BTreeSet::from_iter(miscounts.flat_map(|it| it.regions.clone())));

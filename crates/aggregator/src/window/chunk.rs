@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::window::balance::Balance;
 use crate::window::places::Places;
 
-/// How far a row can be trusted. Merging two copies keeps the higher grade.
+/// How far a row can be trusted. Merging two copies keeps the higher grade, unless a final count falls short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
     /// Nothing is known of it.
@@ -184,15 +184,43 @@ impl Row {
         Self { cells: cells.collect(), balance, ..Self::default() }
     }
 
-    /// Takes whatever another copy of the same window knows better. Final totals replace any others, and if both are
-    /// final the other's stand, so pass the stored copy as that.
-    pub fn merge(&mut self, own_grade: Grade, (grade, other): (Grade, &Self)) {
-        // A count knows nothing of the feeders that a restore has taken from the roster.
-        let final_until = |grade, row: &Self| match (grade, row.cells.len()) {
-            (Grade::Final, 0) => usize::MAX,
-            (Grade::Final, feeders) => feeders,
-            _ => 0,
+    /// The places at which these final totals have fewer readings than were `published`.
+    fn short_of(&self, published: &Self) -> Vec<usize> {
+        // Release 0.3 made windows final without counting the sealed files.
+        let is_short = |place: &usize| {
+            let own = self.cell(*place);
+            own.readings < published.cells[*place].readings && !own.breakdown.spread.is_old
         };
+        (0..published.cells.len().min(self.counted_places())).filter(is_short).collect()
+    }
+
+    /// How many places a final count speaks for. It knows nothing of feeders that a restore has taken from the roster.
+    fn counted_places(&self) -> usize {
+        if self.cells.is_empty() { usize::MAX } else { self.cells.len() }
+    }
+
+    /// Takes whatever another copy of the same window knows better. Returns the grade of the result, and the places at
+    /// which a final count falls short of the other copy.
+    ///
+    /// Final totals replace any others, unless they fall short: the higher totals then stay, and the row is not final.
+    /// If both are final the other's stand, so pass the stored copy as that.
+    pub fn merge(&mut self, own_grade: Grade, (grade, other): (Grade, &Self)) -> (Grade, Vec<usize>) {
+        let short = match (own_grade, grade) {
+            (Grade::Final, _) => self.short_of(other),
+            (_, Grade::Final) => other.short_of(self),
+            _ => Vec::new(),
+        };
+        let highest = if short.is_empty() { Grade::Final } else { own_grade.min(grade).max(Grade::Stale) };
+        self.take_totals(own_grade.min(highest), (grade.min(highest), other));
+        if highest == Grade::Stale {
+            let counted = (0..self.cells.len()).filter(|place| short.binary_search(place).is_err());
+            self.sound = self.sound.iter().chain(counted).collect();
+        }
+        (own_grade.max(grade).min(highest), short)
+    }
+
+    fn take_totals(&mut self, own_grade: Grade, (grade, other): (Grade, &Self)) {
+        let final_until = |grade, row: &Self| if grade == Grade::Final { row.counted_places() } else { 0 };
         let (own_until, their_until) = (final_until(own_grade, self), final_until(grade, other));
         self.widen(if own_until == usize::MAX && grade != Grade::Final { 0 } else { other.cells.len() });
         for (place, mine) in self.cells.iter_mut().enumerate() {
@@ -314,6 +342,9 @@ impl ChunkKey {
     }
 }
 
+/// A feeder's place, and windows in which its sealed files have fewer readings than were published.
+pub type Shortfall = (usize, Range<Window>);
+
 /// Rows are shared, so a snapshot costs a pointer a row, and a change copies only the row that it touches.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -332,15 +363,23 @@ impl Chunk {
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    /// Returns each place and time at which a final count falls short, as in [`Row::merge`].
+    pub fn merge(&mut self, other: &Self) -> Vec<Shortfall> {
         assert_eq!(self.key, other.key);
         self.logged |= other.logged;
-        for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
+        let mut shortfalls = Vec::new();
+        let rows = self.key.row_starts().zip(self.rows.iter_mut().zip(&other.rows));
+        for (start, ((grade, row), (their_grade, theirs))) in rows {
             if row != theirs && (**theirs != Row::default() || *their_grade == Grade::Final) {
-                Arc::make_mut(row).merge(*grade, (*their_grade, theirs));
+                let (merged, short) = Arc::make_mut(row).merge(*grade, (*their_grade, theirs));
+                let windows = start..start.plus(self.key.step.windows());
+                shortfalls.extend(short.into_iter().map(|place| (place, windows.clone())));
+                *grade = merged;
+            } else {
+                *grade = (*grade).max(*their_grade);
             }
-            *grade = (*grade).max(*their_grade);
         }
+        shortfalls
     }
 
     /// Its commands and balances, to be merged into a copy that has the rest.

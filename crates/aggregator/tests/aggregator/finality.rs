@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, StaleCause, Step};
+use nordlicht_api::reply::{Aggregate, StaleCause, Step, WindowPage};
 use nordlicht_core::catalogue::{Change, File, FileId, Loss, Miscount, Tenure, Unvouched};
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::roster::Roll;
@@ -67,13 +67,17 @@ fn a_window_is_final_once_its_period_is_sealed_and_closed_and_is_counted_only_th
 fn what_turns_up_for_closed_time_changes_no_final_window_even_if_that_is_counted_anew() {
     let mut world = World::with_short_periods(705.0);
     let read = |world: &World| Step::ALL.map(|step| world.read(0, step, World::span(0, 60)).unwrap());
-    let shown = read(&world);
-    assert!(shown.iter().flatten().all(|it| it.is_final));
+    let mut shown = read(&world);
+    assert!(shown.iter().flatten().all(|it| it.is_final && !it.late));
+    shown.iter_mut().flatten().for_each(|it| it.late = it.id == 0);
     let saved_at_43 = world.saved[&(World::span(43, 43).start, 0)];
     supplement(&mut world);
     world.publish(0, World::span(43, 43).start, 11);
     world.run_s(10.0);
     assert_eq!(read(&world), shown);
+    let page = WindowPage { windows: shown.concat(), ..WindowPage::default() };
+    let sent: WindowPage = postcard::from_bytes(&postcard::to_stdvec(&page).unwrap()).unwrap();
+    assert_eq!(sent.windows, page.windows, "the flag reaches other aggregators");
 
     world.saved.insert((World::span(43, 43).start, 0), saved_at_43);
     (0..2).for_each(|index| world.kill(index));
@@ -449,7 +453,7 @@ fn an_absent_witness_leaves_only_those_windows_stale_that_lack_a_reading() {
 }
 
 #[test]
-fn unacked_readings_of_a_log_that_is_lost_before_its_sealing_leave_the_final_windows() {
+fn unacked_readings_that_were_counted_from_a_log_that_is_then_lost_are_a_possible_loss() {
     let mut world = World::with_short_periods(30.0);
     (world.reporting[0], world.cuts, world.withholds_seals) = (4, vec![(0, 0), (0, 1)], true);
     world.run_s(30.0);
@@ -467,9 +471,20 @@ fn unacked_readings_of_a_log_that_is_lost_before_its_sealing_leave_the_final_win
     world.withholds_seals = false;
     world.run_s(20.0);
     world.start(1);
-    world.run_s(20.0);
+    // After a start, what is not final is refused for up to 30 s.
+    world.run_s(35.0);
+    world.saved.entry(unacked).and_modify(|totals| totals.readings += 1);
+    assert_eq!(
+        Vec::from_iter(world.catalogue.losses.iter().flat_map(Loss::parts)),
+        [(0, unacked.0..unacked.0.plus(1))]
+    );
     for (index, step) in (0..2).flat_map(|index| Step::ALL.map(|step| (index, step))) {
-        assert!(world.assert_exact(index, step, World::span(0, 120)).iter().all(|it| it.is_final));
+        for it in world.assert_exact(index, step, World::span(0, 120)) {
+            let is_struck = it.window() <= unacked.0 && unacked.0.start_ms() < it.window_end;
+            let is_lost = is_struck && it.id == 0;
+            assert_eq!(it.stale_cause, is_lost.then_some(StaleCause::Lost), "{it:?}");
+            assert_eq!(it.is_final, !is_struck || it.id % 2 == 1, "{it:?}");
+        }
     }
 }
 

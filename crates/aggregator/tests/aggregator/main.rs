@@ -8,6 +8,7 @@ mod gaps;
 mod history;
 mod owners;
 mod power;
+mod shortfalls;
 mod tokens;
 mod windows;
 mod world;

@@ -1,6 +1,6 @@
 //! Aggregators with their histories, among a scripted coordinator, gateways and controllers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,6 +102,9 @@ pub struct World {
     /// They answer no request to count again.
     pub withholds_counts: bool,
     pub withholds_seals: bool,
+    /// The coordinator does nothing about what the aggregators have compared.
+    pub ignores_comparisons: bool,
+    compared_regions: BTreeSet<u16>,
     /// The length of a sealed period.
     pub period_windows: u64,
     /// The windows of power that gateway 1 would repeat.
@@ -175,6 +178,8 @@ impl World {
             late: Vec::new(),
             withholds_counts: false,
             withholds_seals: false,
+            ignores_comparisons: false,
+            compared_regions: BTreeSet::new(),
             period_windows: HORIZON_WINDOWS,
             powers: Vec::new(),
             makes_up: usize::MAX,
@@ -616,6 +621,18 @@ impl World {
                 Message::Sealed(SealedMessage::FetchCatalogue(after)) => {
                     let update = SealedMessage::Catalogue(self.catalogue.update(after).unwrap().into());
                     self.deliver(to, index, Message::Sealed(update));
+                    continue;
+                }
+                Message::Sealed(SealedMessage::Comparison(comparison)) => {
+                    if self.cut_from_coordinator.contains(&index) || self.ignores_comparisons {
+                        continue;
+                    } else if !comparison.shortfalls.is_empty() {
+                        self.edit(Change::Shortfalls(comparison.shortfalls));
+                    } else if self.compared_regions.insert(comparison.region)
+                        && self.compared_regions.len() == 2
+                    {
+                        self.edit(Change::Compared);
+                    }
                     continue;
                 }
                 Message::History(_) if usize::from(to.index) < self.replicas.len() => {

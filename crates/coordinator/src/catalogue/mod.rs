@@ -3,6 +3,7 @@
 //! Every coordinator listens to the gateways, and only the leader acts. Each round does a bounded amount of work,
 //! however long the history is, because this runs on the thread that fails feeders over.
 
+mod comparisons;
 mod gateways;
 mod headcounts;
 mod inventories;
@@ -18,6 +19,7 @@ mod uploads;
 
 use std::time::Duration;
 
+use comparisons::Comparisons;
 use gateways::Gateways;
 use inventories::{Inventories, Told};
 use memos::Memos;
@@ -75,6 +77,7 @@ impl Thresholds {
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
+    comparisons: Comparisons,
     inventories: Inventories,
     memos: Memos,
     moves: UndoneMoves,
@@ -98,6 +101,7 @@ impl History {
             sealing,
             repair,
             mending: Mending::default(),
+            comparisons: Comparisons::default(),
             inventories: Inventories::default(),
             memos: Memos::default(),
             moves: UndoneMoves::default(),
@@ -158,6 +162,9 @@ impl History {
                 self.retention.on_stock(stock, lists, undone)
             }
             (Role::Aggregator, SealedMessage::ArchiveSeatings(all)) => self.memos.archived_seatings = all,
+            (Role::Aggregator, SealedMessage::Comparison(comparison)) => {
+                self.comparisons.on_comparison(comparison)
+            }
             (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
                 self.retention.uploads.on_recorded(self.next_round, version);
             }
@@ -203,6 +210,7 @@ impl History {
             self.next_round = now + ROUND_WHILE_SEALING;
         }
         missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
+        self.comparisons.plan(cluster, &mut changes);
         let of_sealing = changes.len();
         self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
         self.mending.plan((now, at), catalogue, &states, &mut changes);

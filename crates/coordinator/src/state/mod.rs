@@ -521,6 +521,9 @@ impl Cluster {
         if format >= Format::V5 {
             catalogue.upgrade_to_format_5();
         }
+        if format >= Format::V6 {
+            catalogue.upgrade_to_format_6();
+        }
         Self {
             map: Arc::new(map),
             roster: Arc::new(roster),

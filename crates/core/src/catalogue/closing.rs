@@ -40,6 +40,22 @@ impl Catalogue {
         contains(&self.closed.of(feeders), windows)
     }
 
+    /// Whether all of the feeder's `windows` are closed, but for the periods in which it has a loss.
+    pub fn is_closed_but_for_losses(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        let open = without(&[(windows.start, windows.end)], &self.closed.of(&[feeder]));
+        let losses = self.losses.iter().filter(|loss| loss.feeders.binary_search(&feeder).is_ok());
+        without(&open, &self.cut_periods(losses.map(|loss| loss.windows.clone()))).is_empty()
+    }
+
+    /// Whether a file that no total counts may have readings of these feeders' `windows`.
+    pub fn has_late(&self, feeders: &[FeederId], windows: &Range<Window>) -> bool {
+        self.late.iter().filter(|part| overlap(&part.windows(), windows)).any(|part| {
+            let windows = part.windows();
+            let mut files = self.files_in(&windows).filter(|file| file.id.tag == part.tag);
+            files.any(|file| feeders.iter().any(|feeder| file.has_feeder(*feeder)))
+        })
+    }
+
     /// The times for which a new file of the feeder's `windows` is late. In format 4, time was closed in spite of a loss.
     pub fn late_times(&self, feeder: FeederId, windows: &Range<Window>) -> Times {
         let all = [(windows.start, windows.end)];
@@ -151,7 +167,7 @@ impl Catalogue {
     }
 
     /// Whether no log or file is known whose return would make up for it.
-    fn is_lasting(&self, loss: &Loss) -> bool {
+    pub(super) fn is_lasting(&self, loss: &Loss) -> bool {
         !loss.is_proven()
             && loss.tenures.is_empty()
             && !self.recalled.lost_lists.values().any(|it| it == loss)

@@ -191,6 +191,10 @@ pub enum Change {
     Replaced {
         gateway: u16,
     },
+    /// The sealed files lack readings that were published in these windows. Since format 6, like the next.
+    Shortfalls(Vec<(FeederId, Range<Window>)>),
+    /// Every region's files of the [uncompared time](Catalogue::uncompared) have been held against its windows.
+    Compared,
 }
 
 impl Edit {
@@ -401,6 +405,8 @@ impl Catalogue {
             Change::Recalled(ref told) => self.recall(at, told),
             Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
+            Change::Shortfalls(ref shortfalls) => self.name_shortfalls(at, shortfalls),
+            Change::Compared => self.untracked.forget_restore(),
             Change::Close(ref within) => self.closed = self.closable(within).into(),
         }
     }

@@ -23,6 +23,11 @@ impl Catalogue {
         self.losses.clone().iter().for_each(|loss| self.reopen(loss));
     }
 
+    /// From here on, entries are applied by the rules of format 6.
+    pub fn upgrade_to_format_6(&mut self) {
+        self.additions.get_or_insert_default().takes_comparisons = true;
+    }
+
     pub(super) fn begin_attempt(&mut self, attempt: Option<u64>) {
         self.abandoned.extend(std::mem::replace(&mut self.attempt, attempt));
         self.abandoned.drain(..self.abandoned.len().saturating_sub(ABANDONED_KEPT));

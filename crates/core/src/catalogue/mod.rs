@@ -16,6 +16,7 @@ mod periods;
 mod recalled;
 mod replica;
 mod sealing;
+mod shortfalls;
 mod undated;
 mod untracked;
 
@@ -36,6 +37,7 @@ pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
 pub use sealing::{Awaited, Cuts};
 use serde::{Deserialize, Serialize};
+pub use shortfalls::Comparison;
 pub use undated::is_undated;
 pub use untracked::Untracked;
 
@@ -127,6 +129,9 @@ pub struct Additions {
     pub is_tentative: bool,
     /// By gateway.
     brought: BTreeMap<u16, brought::Brought>,
+    /// Since format 6, the catalogue takes the aggregators' [comparisons](Comparison), and a restore waits for them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    takes_comparisons: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

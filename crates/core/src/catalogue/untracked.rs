@@ -20,7 +20,8 @@ pub struct Untracked {
     logs: BTreeMap<u16, Range<Window>>,
     /// From the end of each backup to its restore.
     undone: Vec<Range<Window>>,
-    /// The gateways' sites at the last restore, and of those that it has undone, for as long as any log is untracked.
+    /// The gateways' sites at the last restore, and of those that it has undone, for as long as any log is untracked
+    /// or its time is [uncompared](Catalogue::uncompared).
     sites: BTreeMap<u16, String>,
     /// Those of them that have not shown their disks since.
     unchecked: BTreeSet<u16>,
@@ -44,6 +45,13 @@ impl Untracked {
     /// The same, and those of the logs that are gone.
     pub(super) fn windows_mut(&mut self) -> impl Iterator<Item = &mut Range<Window>> {
         self.logs.values_mut().chain(self.lost.values_mut().map(|it| &mut it.0))
+    }
+
+    /// Forgets which gateways the last restore has found, and which logs were lost, unless a log is still untracked.
+    pub(super) fn forget_restore(&mut self) {
+        if self.logs.is_empty() {
+            (self.sites, self.unchecked, self.lost) = Default::default();
+        }
     }
 
     pub(super) fn is_unchecked(&self, gateway: u16) -> bool {
@@ -189,9 +197,28 @@ impl Catalogue {
             is_expected && windows.start < windows.end
         });
         if logs.is_empty() {
-            (self.untracked.sites, self.untracked.unchecked, self.untracked.lost) = Default::default();
+            self.untracked.unchecked.clear();
         }
         self.untracked.logs = logs;
+        if !self.takes_comparisons() {
+            self.untracked.forget_restore();
+        }
+    }
+
+    /// The windows that may have got readings after the backup of the last restore, until the aggregators have held
+    /// their sealed files against what was published.
+    pub fn uncompared(&self) -> Option<Range<Window>> {
+        let Untracked { undone, sites, lost, .. } = &self.untracked;
+        let last = undone.last().filter(|_| !sites.is_empty()).map(|it| open_from(it.start)..it.end)?;
+        Some(lost.values().fold(last, |all, (windows, _)| hull(&all, windows)))
+    }
+
+    /// Whether a log of `windows` was lost unheard after a restore, and their comparison is yet to come. Nothing else
+    /// can show that the other copy is whole, since its disk may be an old snapshot.
+    pub fn awaits_comparison(&self, windows: &Range<Window>) -> bool {
+        let mut lost =
+            self.untracked.lost.iter().filter(|(gateway, _)| !self.recalled.left.contains(gateway));
+        lost.any(|(_, (own, _))| overlap(own, windows))
     }
 
     /// Returns what has to count as lost with this log. Two untracked ones may have been the pair of any feeder.

@@ -8,7 +8,7 @@ use nordlicht_wire::{FeederId, Seat, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{
-    ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Undone, Update,
+    ArchiveStock, Comparison, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Undone, Update,
 };
 use crate::roster::Seatings;
 
@@ -75,6 +75,8 @@ pub enum SealedMessage {
     ArchiveSeatings(Arc<Seatings>),
     /// Before `FilledElsewhere`, if a memo had no room for all moves.
     UnnamedMoves(Arc<UnnamedMoves>),
+    /// Aggregator to coordinator, every second while it has something to tell.
+    Comparison(Comparison),
 }
 
 /// What is known of undone moves whose seats are not.

@@ -1,0 +1,55 @@
+//! Shortfalls: readings that were published in windows, and that the sealed files lack.
+//!
+//! A disk that has gone back to an old snapshot can pass every check, if the coordinators have gone back too. The
+//! aggregators' counts are then the only evidence. So the aggregators hold each final count against what was published,
+//! and the catalogue names the difference as a loss. `journal/no-count-falls.md` has the reasons.
+
+use std::ops::Range;
+
+use nordlicht_wire::{FeederId, RegionId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, Loss};
+use crate::ClusterTime;
+use crate::ranges::without;
+
+/// What an aggregator has found by holding a region's sealed files against its published windows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub region: RegionId,
+    /// The windows in which each feeder's files lack readings, and that no loss names yet.
+    pub shortfalls: Vec<(FeederId, Range<Window>)>,
+    /// The catalogue's [uncompared time](Catalogue::uncompared), once none of it has an unnamed shortfall.
+    pub compared: Option<Range<Window>>,
+}
+
+impl Catalogue {
+    /// False before format 6, and in a replica.
+    pub fn takes_comparisons(&self) -> bool {
+        self.additions.as_ref().is_some_and(|it| it.takes_comparisons)
+    }
+
+    /// Names a possible loss. It extends an earlier one of the same feeders, since shortfalls are found 10 s at a time.
+    pub(super) fn name_shortfalls(&mut self, at: ClusterTime, shortfalls: &[(FeederId, Range<Window>)]) {
+        let mut loss = Loss::new(at, shortfalls.iter().cloned());
+        let extends = |old: &Loss| old.feeders == loss.feeders && !old.contested && self.is_lasting(old);
+        if let Some(old) = self.losses.iter().rposition(extends).map(|place| self.losses.remove(place)) {
+            loss.name([old.parts(), loss.parts()].concat());
+        }
+        self.add_told_loss(loss);
+    }
+
+    /// Whether one loss names all of the feeder's `windows`.
+    pub fn has_lost_all(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        let all = [(windows.start, windows.end)];
+        let mut own = self.losses.iter().filter(|loss| loss.touches(feeder, windows));
+        own.any(|loss| without(&all, &loss.ranges()).is_empty())
+    }
+
+    /// Whether the feeder has a file of `windows` that was sealed before the last restore. The restore can't have
+    /// changed that file, so a window that was counted from it needs no second count.
+    pub fn has_file_from_before_restore(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        let restored = self.undone().last().map_or(Window::NEVER, |undone| undone.end);
+        self.counted_files(feeder, windows).any(|file| Window::of_ms(file.id.attempt()) < restored)
+    }
+}
