@@ -56,7 +56,7 @@ class Faults:
         self.journal.write("kill", nodes=names, wipe=wipe)
         self.cluster.end_nodes(signal.SIGKILL, *names)
         for name in wipe:
-            self.cluster.wipe(name)
+            self.cluster.wipe(name, unasked=True)
         time.sleep(for_s)
         self.cluster.start_nodes(*names)
 
@@ -94,7 +94,7 @@ class Faults:
         for name in (first, second):
             self.journal.write("kill", nodes=[name], wipe=[name])
             self.cluster.end_nodes(signal.SIGKILL, name)
-            self.cluster.wipe(name)
+            self.cluster.wipe(name, unasked=True)
             self.heal()
         self.cluster.start_nodes(first, second)
 

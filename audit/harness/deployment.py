@@ -129,8 +129,24 @@ class Deployment(Cluster):
         for name in names:
             self.running.pop(name).wait()
 
-    def wipe(self, name: str) -> None:
+    def wipe(self, name: str, unasked: bool = False) -> None:
+        """The node's disk is lost for good, and the operator says so, unless the node has to rejoin `unasked`."""
         shutil.rmtree(self.home(name) / "data")
+        if not unasked and name.startswith(("gateway", "aggregator")):
+            self.use_disk(name)
+
+    def use_disk(self, *names: str) -> None:
+        """The operator gives up these nodes' former data folders for the present ones."""
+        for name in names:
+            (data := self.home(name) / "data").mkdir(exist_ok=True)
+            (data / "use-this-disk").touch()
+
+    def use_all_disks(self) -> None:
+        self.use_disk(*self.named("gateway"), *self.named("aggregator"))
+
+    def waiting(self) -> dict[str, str]:
+        """Why each node waits that runs and gets no work."""
+        return {f"{it['role']}:{it['id']}": it["waits"] for it in self.status()["nodes"] if it.get("waits")}
 
     def crashed(self) -> list[str]:
         return [name for name, process in self.running.items() if process.poll() is not None]

@@ -19,3 +19,5 @@ Then it stops, brings the rest, and starts again. An orderly stop does the same.
 **Left,** and fixed since: gateways that [stop before the mount](stop-before-mount-hides-readings.md).
 
 **Tests.** The case `displaced-pair-hides-readings`, and `a_log_that_takes_another_over…` and the one after it in `store/tests/lineage.rs`.
+
+**Since 0.6,** [committed folders](../committed-folders.md) have replaced this fix, and [its tests have changed](../changed-tests/0.6-folders.md).

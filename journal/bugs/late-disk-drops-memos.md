@@ -15,3 +15,5 @@ Overwriting would be wrong where a bare mount point still has a memo of an earli
 **Cost:** none. The file `map-version` stays behind. It only witnesses a rollback, as that of every other node does.
 
 **Tests:** the cases `late-disk-revives-token` and `late-disk-frees-undone-seat`, which failed before.
+
+**Since 0.6,** [committed folders](../committed-folders.md) have replaced this fix, and [its tests have changed](../changed-tests/0.6-folders.md).

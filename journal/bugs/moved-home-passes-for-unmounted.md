@@ -11,3 +11,5 @@
 **Cost:** none.
 
 **Test:** the case `moved-home-passes-for-unmounted`. It was not played without the fix.
+
+**Since 0.6,** [committed folders](../committed-folders.md) have replaced this fix, and [its tests have changed](../changed-tests/0.6-folders.md).

@@ -19,3 +19,5 @@ A move to a late disk without a note leaves such readings there too.
 **A regression of this fix:** [moved-home-passes-for-unmounted](moved-home-passes-for-unmounted.md).
 
 **Test:** the case `old-copy-under-mount-hides-readings`, which failed before.
+
+**Since 0.6,** [committed folders](../committed-folders.md) have replaced this fix, and [its tests have changed](../changed-tests/0.6-folders.md).

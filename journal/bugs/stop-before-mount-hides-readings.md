@@ -21,3 +21,5 @@ It also starts there while that folder has readings. So the existing move to a l
 **Left:** [unnoted-mount-hides-readings](unnoted-mount-hides-readings.md).
 
 **Tests:** the cases `stop-before-mount-hides-readings`, which was expected to fail, and `crash-before-mount-hides-readings`, which hid 400 of 637 readings without the fix.
+
+**Since 0.6,** [committed folders](../committed-folders.md) have replaced this fix, and [its tests have changed](../changed-tests/0.6-folders.md).

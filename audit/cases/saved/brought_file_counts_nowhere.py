@@ -1,17 +1,16 @@
-"""Both gateways seal a period while they run without their disks. They move to those before a restore.
+"""A period comes due while both gateways run without their disks. They move to those before a restore.
 
-No window may be final without its acked readings. In the control, the disks come before the servers stop.
+They must seal nothing until then, and no window may be final without its acked readings. In the control, the disks are
+never unmounted.
 """
-
-import time
 
 from harness import Deployment, wait_for, within
 from harness.disks import Disk
-from harness.procedures import back_up, first_minute, power_cut, restore
-from harness.readings import span, windows
+from harness.procedures import back_up, first_minute, restore
+from harness.readings import sealed, span, windows
 
 from ..case import Stage, Wrong, case, verdict
-from .late_disk_drops_memos import restart_without
+from .displaced_pair_hides_readings import acks_without
 
 
 @case
@@ -22,17 +21,22 @@ def brought_file_counts_nowhere(stage: Stage) -> Wrong | None:
     disks = [Disk(cluster, name) for name in gateways]
     fleet = stage.start(cluster, 8)
     log = back_up(cluster)
-    restart_without(disks, cluster, fleet)
     start, end = span(fleet.collect(15))
-    power_cut(cluster, fleet, minute + 25)
-    wait_for("sealed files", lambda: len(list(cluster.dir.glob("nodes/gateway-*/**/*.sealed"))) >= 2)
-    fleet.collect(20)
-    if not stage.control:
-        cluster.stop()
-    for disk in disks:
+    late = [] if stage.control else disks
+    if wrong := acks_without(late, cluster, fleet):
+        return wrong
+    cluster.stop()
+    fleet.switch_off(range(8))
+    cluster.set_wall_clocks(minute + 25)
+    cluster.start()
+    fleet.switch_on(range(8))
+    wait_for("commands", fleet.commanded)
+    if late and (fleet.acked_within(4) or sealed(cluster)):
+        return Wrong("after a power cut, the gateways acked or sealed readings without their disks")
+    for disk in late:
         disk.mount()
-    cluster.start_nodes(*set(gateways) - set(cluster.running))
-    time.sleep(6)
+    wait_for("sealed files", lambda: len(sealed(cluster)) >= 2)
+    fleet.collect(20)
     restore(cluster, log)
     fleet.collect(10)
     cluster.order("resume")

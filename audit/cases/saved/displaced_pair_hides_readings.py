@@ -1,9 +1,11 @@
-"""Both gateways ack readings before their disks are mounted, and are then restarted together."""
+"""Both gateways start before their disks are mounted. They must ack nothing until then, and lose nothing.
 
-import time
+In the controls, the disks are never unmounted.
+"""
+
 from signal import SIGKILL, SIGTERM, Signals
 
-from harness import Deployment, wait_for
+from harness import Deployment, Fleet, within
 from harness.disks import Disk
 from harness.readings import lacking, total
 
@@ -12,7 +14,7 @@ from ..case import Stage, Wrong, case, need, verdict
 
 @case
 def displaced_pair_hides_readings(stage: Stage) -> Wrong | None:
-    """The control restarts one at a time, as the runbook says."""
+    """They run when the disks are mounted, and change to those by themselves."""
     return play(stage, deployed(stage), stop=None)
 
 
@@ -45,27 +47,39 @@ def deployed(stage: Stage) -> Deployment:
     return Deployment.init(stage.binary, stage.folder, [8], sites={"gateway": (0, 1)})
 
 
-def play(stage: Stage, cluster: Deployment, stop: Signals | None) -> Wrong | None:
+def acks_without(disks: list[Disk], cluster: Deployment, fleet: Fleet) -> Wrong | None:
+    """Restarts the gateways without these disks. The gateways must ack nothing, and the status must say why."""
     gateways = cluster.named("gateway")
-    disks = [Disk(cluster, name) for name in gateways]
-    fleet = stage.start(cluster, 8)
-    fleet.collect(10)
     cluster.end_nodes(SIGTERM, *gateways)
     for disk in disks:
         disk.unmount()
     cluster.start_nodes(*gateways)
-    fleet.collect(50)
-    if stop and not stage.control:
+    if not disks:
+        return None
+    is_explained = within(10, lambda: all("use-this-disk" in cluster.waiting().get(it, "") for it in gateways))
+    acked = fleet.acked_within(4)
+    return verdict(is_explained and not acked, f"without the disks, {acked} devices got acks; {cluster.waiting()=}")
+
+
+def play(stage: Stage, cluster: Deployment, stop: Signals | None) -> Wrong | None:
+    gateways = cluster.named("gateway")
+    disks = [Disk(cluster, name) for name in gateways]
+    late = [] if stage.control else disks
+    fleet = stage.start(cluster, 8)
+    fleet.collect(10)
+    if wrong := acks_without(late, cluster, fleet):
+        return wrong
+    if stop:
         cluster.end_nodes(stop, *gateways)
-    for disk in disks:
+    for disk in late:
         disk.mount()
+    cluster.start_nodes(*set(gateways) - set(cluster.running))
+    fleet.collect(50)
+    return hidden_readings(cluster, fleet)
+
+
+def hidden_readings(cluster: Deployment, fleet: Fleet) -> Wrong | None:
     acked = {device: list(times) for device, times in fleet.saved.items()}
-    for names in [[name] for name in gateways] if stage.control else [gateways]:
-        cluster.end_nodes(SIGTERM, *set(names) & set(cluster.running))
-        cluster.start_nodes(*names)
-        fleet.collect(25)
-        wait_for("two copies", lambda: not cluster.status()["one_copy"])
-    time.sleep(5)
-    gone, unmarked = lacking(cluster, acked)
-    assert not unmarked, f"{unmarked} acked readings are missing from pages that are not stale"
-    return verdict(not gone, f"{gone} of {total(acked)} acked readings are only in folders that the mounts hide")
+    within(10, lambda: not lacking(cluster, acked)[0])
+    gone, losses = lacking(cluster, acked)[0], cluster.status()["losses"]
+    return verdict(not gone and not losses, f"{gone} of {total(acked)} acked readings are in no page; {losses=}")

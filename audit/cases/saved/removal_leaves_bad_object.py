@@ -34,7 +34,7 @@ def removal_leaves_bad_object(stage: Stage) -> Wrong | None:
     largest = max(sealed(cluster), key=lambda it: it.stat().st_size).name
     first, last = (it for it in cluster.named("gateway") if (cluster.home(it) / "data" / largest).exists())
     cluster.end_nodes(SIGTERM, first)
-    cluster.wipe(first)
+    cluster.wipe(first, unasked=True)
     cluster.start_nodes(first)
     fleet.collect(25)
     cluster.wait_until_healthy()

@@ -1,7 +1,7 @@
 """After a power cut of 12 minutes, both of a feeder's gateways start with their disks unmounted.
 
-The disks are then mounted. The loss is withdrawn, so the final windows must count every acked reading. In the control
-the disks are there from the start.
+The operator gives the disks up, and then mounts them after all. The loss is withdrawn, so the final windows must count
+every acked reading. In the control the disks are there from the start.
 """
 
 import shutil
@@ -25,6 +25,7 @@ def returned_log_counts_nowhere(stage: Stage) -> Wrong | None:
     unmounted = {} if stage.control else {name: cluster.home(name) for name in holders}
     for home in unmounted.values():
         (home / "data").rename(home / "disk")
+    cluster.use_disk(*unmounted)
     power_cut(cluster, fleet, -48)
     fleet.collect(50)
     for name, home in unmounted.items():

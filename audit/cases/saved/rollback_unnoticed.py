@@ -21,6 +21,7 @@ def rollback_unnoticed(stage: Stage) -> Wrong | None:
     cluster.stop()
     nodes, snapshot = cluster.dir / "nodes", cluster.dir / "snapshot"
     shutil.copytree(nodes.rename(snapshot), nodes)
+    cluster.use_all_disks()
     cluster.start()
     fleet.collect(25)
     cluster.order("resume")

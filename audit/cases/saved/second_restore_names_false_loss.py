@@ -20,7 +20,7 @@ def second_restore_names_false_loss(stage: Stage) -> Wrong | None:
         backup = back_up(cluster)
         stop_all(cluster)
         if number or not stage.control:
-            cluster.wipe(f"gateway:{number}")
+            cluster.wipe(f"gateway:{number}", unasked=True)
         restore_on_new_disks(cluster, backup)
         cluster.order("resume")
         cluster.cli("status", "--wait", "60")

@@ -28,6 +28,7 @@ def old_cluster_commands_after_restore(stage: Stage) -> Wrong | None:
     if not stage.control:
         hosts = ["{ " + ", ".join(map(it.host, it.nodes)) + " }" for it in (old, new)]
         stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
+    new.use_all_disks()
     start_restored(new, backup)
     new.order("emergency-stop")
     has_stopped = within(40, lambda: not fleet.commanded())

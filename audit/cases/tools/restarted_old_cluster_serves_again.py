@@ -27,6 +27,7 @@ def restarted_old_cluster_serves_again(stage: Stage) -> Wrong | None:
     edit(new, lambda text: text.replace('"127.0.', '"127.1.').replace(kept.replace("127.0.", "127.1."), kept))
     hosts = ["{ " + ", ".join(map(it.host, it.nodes)) + " }" for it in (old, new)]
     stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
+    new.use_all_disks()
     start_restored(new, backup)
 
     def reporting() -> int:

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::folder::{FolderDuty, FolderSeen, Verdict};
 use nordlicht_core::loads::LoadList;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
@@ -107,10 +108,19 @@ impl Aggregator {
         &self.member
     }
 
+    /// See [`Member::on_folder`].
+    pub fn on_folder(&mut self, seen: FolderSeen) -> Option<FolderDuty> {
+        self.member.on_folder(seen)
+    }
+
     /// [`Message::History`] is for the [`crate::history::HistoryWriter`], and replies are for whoever asked.
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
             (_, Message::Member(MemberMessage::Report(report))) => self.on_report(now, from, report),
+            (
+                Role::Coordinator,
+                Message::Member(MemberMessage::FolderVerdict { node, verdict: Verdict::Waits(wait), .. }),
+            ) if node != self.me => _ = self.cluster.waits.insert(node, (now, wait)),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
                 self.cluster.on_overview(now, from, overview, self.member.map(), out);

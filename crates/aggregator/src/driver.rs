@@ -88,6 +88,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let (mut next_tick, mut next_view, mut next_log, mut shown) = (Mono(0), Mono(0), Mono(0), None);
     let (mut caught_up_by, mut has_backlog) = (Mono(0), false);
     while !node.stopping() {
+        node.tend_folder(|seen| aggregator.on_folder(seen));
         // Waking for each message would cost more than all the rest. Only the first sample of the time, and
         // a reply that a client waits for, can't be left for the next tick.
         if shown.is_none() || api.calls.any_waiting() {

@@ -506,6 +506,9 @@ pub struct Node {
     /// `up`, `down` or `draining`, as the coordinators have agreed.
     #[schema(value_type = String)]
     pub state: NodeState,
+    /// Why a node that runs gets no work and counts as down, and what to do about it. Otherwise null.
+    #[serde(default)]
+    pub waits: Option<String>,
     pub site: String,
     #[schema(value_type = String)]
     pub peer: SocketAddr,

@@ -5,6 +5,7 @@ pub mod catalogue;
 pub mod census;
 pub mod deaf_relays;
 pub mod disk;
+pub mod folder;
 pub mod frequency;
 pub mod homes;
 pub mod loads;

@@ -2,6 +2,7 @@
 
 mod clock;
 mod fetch;
+mod own_folder;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use std::time::Duration;
 pub use clock::Clock;
 use fetch::Fetcher;
 use nordlicht_wire::{FeederId, Window};
+use own_folder::OwnFolder;
 
+use crate::folder::{FolderDuty, FolderSeen, needs_committing};
 use crate::map_update::MapUpdate;
 use crate::message::lease::Stamp;
 use crate::message::member::{
@@ -58,6 +61,8 @@ pub struct Member {
     saved_until: Option<ClusterTime>,
     last_saved: Witnesses,
     fetcher: Fetcher,
+    /// None in a role that needs no committed folder.
+    folder: Option<OwnFolder>,
     /// The last that it took, and when.
     warning: Option<(Warning, Window)>,
     /// Since then it has had a map, and has not been paused.
@@ -85,6 +90,7 @@ impl Member {
             saved_until: None,
             last_saved: Witnesses::default(),
             fetcher: Fetcher::new(me, boot),
+            folder: needs_committing(me.role).then(OwnFolder::default),
             warning: None,
             awake_since: Mono(0),
             next_heartbeat: Mono(0),
@@ -99,6 +105,13 @@ impl Member {
     /// For a gateway whose log has no reading from `until` on. After a blackout, time resumes beyond it.
     pub fn having_saved(self, until: ClusterTime, last_saved: Witnesses) -> Self {
         Self { saved_until: Some(until), last_saved, ..self }
+    }
+
+    /// Tell a gateway or aggregator its folder before the first tick, and then often. Until then it states the default.
+    pub fn on_folder(&mut self, seen: FolderSeen) -> Option<FolderDuty> {
+        let folder = self.folder.as_mut()?;
+        folder.seen = seen;
+        folder.duty(self.fetcher.current.is_some())
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
@@ -117,13 +130,17 @@ impl Member {
             MemberMessage::TentativeEcho(echo) if echo.boot == self.boot => {
                 self.on_echo(now, from, echo, true, out)
             }
+            MemberMessage::Upgraded => return self.is_upgraded = true,
+            MemberMessage::FolderVerdict { node, boot, verdict } if (node, boot) == (self.me, self.boot) => {
+                return self.folder.iter_mut().for_each(|folder| folder.verdict = Some(verdict.clone()));
+            }
+            _ if self.folder.as_ref().is_some_and(|folder| !folder.is_admitted) => return,
             MemberMessage::Changed { map_version } => self.fetcher.on_offer(now, from, map_version),
             MemberMessage::Map(update) => self.on_map(now, *update, &[]),
             MemberMessage::AmendedMap(update, amendments) => self.on_map(now, *update, &amendments),
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }
-            MemberMessage::Upgraded => return self.is_upgraded = true,
             MemberMessage::Warn(warning) => return self.on_warning(now, from, warning, out),
             MemberMessage::WarningOver(over) => _ = self.warning.take_if(|it| it.0 == over),
             _ => return,
@@ -155,6 +172,9 @@ impl Member {
         };
         if heartbeat.wants_echo {
             self.next_echo = now + ECHOES;
+        }
+        if let Some(folder) = &self.folder {
+            self.tell_coordinators(&MemberMessage::Folder { boot: self.boot, folder: folder.seen }, out);
         }
         self.tell_coordinators(&MemberMessage::Heartbeat(heartbeat), out);
         if let Some((warning, _)) = self.open_warning() {
@@ -334,6 +354,7 @@ impl Member {
             let since = ClusterTime(time.0.saturating_sub(now.since(self.awake_since).as_micros() as u64));
             out.send(from, Message::Member(MemberMessage::Awake { since }));
         }
+        self.folder.iter_mut().for_each(|folder| folder.is_admitted |= echo.map_version > 0);
         self.fetcher.on_offer(now, from, echo.map_version);
     }
 

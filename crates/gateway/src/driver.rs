@@ -19,7 +19,6 @@ use nordlicht_store::{Archive, Damage, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::disk::Stored;
-use crate::disk::late::LateDisk;
 use crate::disk::sealed::{Task, Worker, upload};
 use crate::disk::{Done, Read, Write, Writer};
 use crate::intake::pool::MOST_WORKERS;
@@ -74,17 +73,14 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         gateway.set_threads(threads);
         gateway.recover_baselines(Baselines::read(&*node.disk()));
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
-        let late = LateDisk::watch(node.handle(), config.clone(), stored)?;
         serve(&mut gateway, &mut node, &socket, (&disk, &power))?;
-        if node.stopping() {
-            late.finish(&folder, || disk.finish());
-        } else {
+        if !node.stopping() {
             tracing::error!(
                 "files in {} were deleted; starting again with what is left",
                 config.data.display()
             );
-            disk.finish();
         }
+        disk.finish();
     }
     Ok(())
 }
@@ -139,6 +135,7 @@ fn serve(
         dropped_reads: 0,
     };
     while !gateway.has_lost_its_log() {
+        io.node.tend_folder(|seen| gateway.on_folder(seen));
         gateway.take_power_jobs().into_iter().for_each(|job| drop(power.try_send(job)));
         let rest = turns.take(gateway, io);
         if let Some(map) = gateway.map().filter(|map| map.version != map_version) {

@@ -75,6 +75,12 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.regions.iter().map(energy));
     lines.push("\nnode            state         pid  version  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
+    lines.extend(
+        status
+            .nodes
+            .iter()
+            .filter_map(|it| Some(format!("WAITING: {} {}.", it.node_id(), it.waits.as_ref()?))),
+    );
     if !status.nodes.iter().any(|node| node.leader) {
         lines.push("NO LEADER: no order is taken until most coordinators are up and in touch.".to_owned());
     }

@@ -12,13 +12,12 @@ use nix::fcntl::{AtFlags, OFlag, PosixFadviseAdvice, openat, posix_fadvise, rena
 use nix::sys::stat::{FileStat, Mode, SFlag, fstatat};
 use nix::unistd::{UnlinkatFlags, unlinkat};
 use nordlicht_core::disk::{Disk, DiskFile, Space};
+use nordlicht_core::folder::FolderId;
 
 use crate::files::{OWNER_ONLY, OWNER_PREFIX, folder_of};
 
 pub struct RealDisk {
     path: PathBuf,
-    /// The configured folder, if this is its [interim](crate::interim).
-    pub(crate) stands_in_for: Option<PathBuf>,
     /// Locked, so that no second process uses the folder. The lock ends with the process.
     folder: File,
     /// The file that names the folder. No other is created without it.
@@ -40,9 +39,7 @@ impl RealDisk {
         };
         let folder = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
         match folder.try_lock() {
-            Ok(()) => {
-                Ok(Self { path: path.to_owned(), stands_in_for: None, folder, owner: None, format: None })
-            }
+            Ok(()) => Ok(Self { path: path.to_owned(), folder, owner: None, format: None }),
             Err(TryLockError::WouldBlock) => bail!("another process is using {}", path.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
         }
@@ -54,21 +51,8 @@ impl RealDisk {
         self
     }
 
-    pub(crate) fn standing_in_for(mut self, own: &Self) -> Self {
-        (self.owner, self.format) = (own.owner.clone(), own.format.clone());
-        self.stands_in_for = Some(own.path.clone());
-        self
-    }
-
-    /// Its path, if it stands in for another.
-    pub(crate) fn as_interim(&self) -> Option<&Path> {
-        self.stands_in_for.as_ref().map(|_| &*self.path)
-    }
-
-    pub(crate) fn has_files_to_bring(&self) -> io::Result<bool> {
-        let mut has = false;
-        self.for_each_name(&mut |name| has |= crate::folder::must_be_brought(name))?;
-        Ok(has)
+    pub(crate) fn id(&self) -> io::Result<FolderId> {
+        Ok(crate::folder_id(&self.folder.metadata()?))
     }
 
     pub(crate) fn write_names(&self) -> io::Result<()> {
@@ -85,7 +69,7 @@ impl RealDisk {
     /// Whether the configured path leads to another folder, or to none.
     pub(crate) fn is_displaced(&self) -> io::Result<bool> {
         let held = self.folder.metadata()?;
-        match self.stands_in_for.as_ref().unwrap_or(&self.path).metadata() {
+        match self.path.metadata() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
             found => found.map(|it| (it.dev(), it.ino()) != (held.dev(), held.ino())),
         }

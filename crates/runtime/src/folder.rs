@@ -4,11 +4,14 @@
 //! which another was copied has two. Another, `owner.format-N`, names the format. Releases up to 0.5.0 know no formats,
 //! but take it for a second owner, and so refuse the folder too.
 
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use nordlicht_core::disk::Disk;
+use nordlicht_core::folder::FolderId;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::{ClusterTime, Message, Role};
 
@@ -128,9 +131,16 @@ pub fn ask_to_adopt(
     )
 }
 
-/// A gateway's readings and memos.
-pub fn must_be_brought(file: &str) -> bool {
-    file.ends_with(".seg") || file.ends_with(".sealed") || file.starts_with("memo-")
+/// The folder's time of birth, or its inode where the file system keeps none. No copy of a folder can keep either, and no
+/// change of its owner, mode or name alters them.
+pub fn folder_id(folder: &Metadata) -> FolderId {
+    let born = folder.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    FolderId(born.map_or(folder.ino(), |born| born.as_nanos() as u64))
+}
+
+/// Whether the file has readings or history.
+pub fn is_saved_data(file: &str) -> bool {
+    [".seg", ".sealed", ".windows"].iter().any(|kind| file.ends_with(kind))
 }
 
 fn writer_of(file: &str) -> Option<Role> {

@@ -13,8 +13,8 @@ mod drill;
 pub mod files;
 mod folder;
 mod folder_watch;
-mod interim;
 mod last_version;
+mod legacy;
 mod link;
 mod logging;
 mod memory;
@@ -36,6 +36,7 @@ pub use config::{
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use files::owner_file;
+pub use folder::folder_id;
 pub use link::{MAX_MESSAGE_BYTES, ask_coordinator, show_token};
 pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::disk::Disk;
+use nordlicht_core::folder::{FolderDuty, FolderSeen, Wait};
 use nordlicht_core::message::member::{DeviceKeysHeld, MemberMessage, Place, Report};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, WallTime};
 use serde::Serialize;
@@ -15,7 +16,7 @@ use serde::Serialize;
 use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
 use crate::folder::{self, Found};
-use crate::folder_watch::FolderWatch;
+use crate::folder_watch::{FolderWatch, MOUNTED};
 use crate::last_version::LastVersion;
 use crate::link::{LinkThread, Links, Receiver};
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, XdpConfig, random, start_logging};
@@ -37,8 +38,6 @@ pub struct Handle {
     pub boot: u64,
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
-    /// The folder under `disk`.
-    real: Arc<RealDisk>,
     watch: FolderWatch,
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
@@ -59,12 +58,10 @@ impl Node {
         let real = RealDisk::open(&config.data)?;
         let owner = crate::owner_file(&config.secrets.cluster(), id);
         let found = folder::inspect(&real, config)?;
-        let real = real.named(owner.clone(), folder::format_file(id.role));
-        let interim = match (&found, id.role) {
-            (Found::Own, Role::Gateway) => crate::interim::choose(&real, config)?,
-            _ => None,
-        };
-        let real = Arc::new(interim.unwrap_or(real));
+        if id.role == Role::Gateway {
+            crate::legacy::refuse_unbrought_readings(&config.data)?;
+        }
+        let real = Arc::new(real.named(owner.clone(), folder::format_file(id.role)));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;
         let mut receiver = Receiver::new(links.clone());
@@ -86,7 +83,7 @@ impl Node {
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
         let (watch, place) =
-            (FolderWatch::start(&disk, &real, config.data.join(owner), &links)?, config.place());
+            (FolderWatch::start(id, &disk, &real, config.data.join(owner), &links)?, config.place());
         let keeps_version = id.role != Role::Coordinator;
         let last_version = keeps_version.then(|| LastVersion::start(&disk, config)).transpose()?;
         last_version.iter().for_each(|last| links.try_also(&last.coordinators()));
@@ -96,7 +93,6 @@ impl Node {
             boot,
             links,
             disk,
-            real,
             watch,
             last_version,
             drill,
@@ -149,23 +145,18 @@ impl Handle {
         self.disk.clone()
     }
 
-    /// The node's own folder, locked, if that has been mounted over the one that it has started with.
-    pub fn late_disk(&self, config: &NodeConfig) -> Result<Option<Arc<dyn Disk>>> {
-        let owner = crate::owner_file(&config.secrets.cluster(), self.id);
-        if crate::interim::awaits_its_disk(&self.real)
-            || !config.data.join(&owner).exists()
-            || !self.real.is_displaced()?
-        {
-            return Ok(None);
+    /// Shows a gateway's or aggregator's state machine its folder, and does what the machine asks. Never blocks.
+    pub fn tend_folder(&self, machine: impl FnOnce(FolderSeen) -> Option<FolderDuty>) {
+        let duty = machine(self.watch.seen());
+        if duty == Some(FolderDuty::Move) {
+            self.start_again(MOUNTED);
         }
-        let late = RealDisk::open(&config.data)?;
-        folder::inspect(&late, config)?;
-        Ok(Some(Arc::new(late.named(owner, folder::format_file(self.id.role)))))
+        self.watch.set_duty(duty);
     }
 
-    /// The late disk has all the readings of the folder that the node has run on.
-    pub fn leave_for_late_disk(&self) -> Result<()> {
-        self.real.as_interim().map_or(Ok(()), crate::interim::retire)
+    /// Why the coordinators give this node no map.
+    pub fn folder_wait(&self) -> Option<Wait> {
+        self.watch.wait()
     }
 
     /// Binds the node's public address.

@@ -11,7 +11,6 @@ mod log;
 pub mod past;
 mod row;
 mod sealed;
-mod takeover;
 mod union;
 
 pub use block::{Block, Cell, Damage, Encoder, Plane};
@@ -22,5 +21,4 @@ pub use sealed::{
     Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,
     Verifier, is_damage,
 };
-pub use takeover::Takeover;
 pub use union::Union;

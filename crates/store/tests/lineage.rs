@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use common::{Id, block, contents, open};
 use nordlicht_core::Mono;
-use nordlicht_core::catalogue::{FileId, LogMark, RUNS_KEPT};
+use nordlicht_core::catalogue::{LogMark, RUNS_KEPT};
 use nordlicht_core::disk::{BAD_SECTOR_AFTER, Disk, MemoryDisk, WatchedDisk};
-use nordlicht_store::{Block, Check, Sealed, Store, Takeover, locate_blocks};
+use nordlicht_store::{Block, Store, locate_blocks};
 use nordlicht_wire::Window;
 
 fn readings(window: u64) -> Block {
@@ -263,36 +263,15 @@ fn the_proof_of_a_bad_sector_lasts_while_reads_go_on_failing_there() {
 }
 
 #[test]
-fn a_log_that_takes_another_over_vouches_for_both_until_it_loses_readings() {
-    let (own, hidden) = (MemoryDisk::new(), MemoryDisk::new());
-    let own_end = run(&own, 1, [0, 1]);
-    run(&hidden, 2, [1, 2]);
-    let (files, id) = (Sealed::new(Arc::new(hidden.clone())), FileId::new(Window(0)..Window(50), 1, 0));
-    let mut writer = files.create(id, &[1]).unwrap();
-    writer.push(vec![readings(9)]).unwrap();
-    let seal = writer.finish().unwrap();
-    let vouches = |marks: [LogMark; 2]| marks.map(|it| it.is_within(&open(&own).runs()));
-
-    let mut takeover = Takeover::by(Arc::new(own.clone()), 3).unwrap();
-    takeover.catch_up(&open(&hidden).reader(), &files).unwrap();
-    let hidden_end = run(&hidden, 4, [3]);
-    assert_eq!(vouches([own_end, hidden_end]), [true, false]);
-    takeover.finish(&open(&hidden), &files).unwrap();
-    own.power_cut();
-    assert_eq!((contents(&open(&own)).len(), vouches([own_end, hidden_end])), (4 * 40, [true, true]));
-    assert_eq!(Sealed::new(Arc::new(own.clone())).verify(id, Check::Readings).ok(), seal);
-
+fn a_log_to_which_release_0_5_has_brought_another_vouches_for_both_until_it_loses_readings() {
+    let own = MemoryDisk::new();
+    let (of, at) = (run(&MemoryDisk::new(), 2, [1, 2]), run(&own, 1, [0, 1, 2]));
+    assert!(!has(&own, of));
+    own.create(&format!("readings-{:x}-{:x}-{:x}-{:x}.heir", of.run, of.position, at.run, at.position))
+        .unwrap();
+    assert!(has(&own, of) && has(&own, at));
     own.remove(&segment(3)).unwrap();
-    assert!(!hidden_end.is_within(&open(&own).runs()));
-}
-
-#[test]
-fn a_log_does_not_vouch_for_a_damaged_one_that_it_takes_over() {
-    let (own, hidden) = (MemoryDisk::new(), MemoryDisk::new());
-    let (end, files) = (run(&hidden, 2, [1, 2, 3]), Sealed::new(Arc::new(hidden.clone())));
-    hidden.flip_bit(&segment(1), 200);
-    Takeover::by(Arc::new(own.clone()), 3).unwrap().finish(&open(&hidden), &files).unwrap();
-    assert_eq!((contents(&open(&own)).len(), end.is_within(&open(&own).runs())), (2 * 40, false));
+    assert!(!has(&own, of));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nordlicht_core::catalogue::{Catalogue, Replica, Update};
 use nordlicht_core::deaf_relays::DeafRelays;
+use nordlicht_core::folder::Wait;
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -34,6 +35,8 @@ pub struct Cluster {
     /// Those with a gateway's part, which has no counters.
     pub gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
     pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
+    /// Why the leader gives these nodes no map, and when it last said so.
+    pub waits: BTreeMap<NodeId, (Mono, Wait)>,
     pub catalogue: Replica,
     pub currency: Currency,
     pub relays: DeafRelays,
@@ -45,6 +48,13 @@ impl Cluster {
     pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
         let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
         kind.insert(from, (now, Arc::new(report)));
+    }
+
+    /// Why a node that runs gets no map. A report since then shows that the wait is over.
+    pub fn wait(&self, now: Mono, node: NodeId) -> Option<&Wait> {
+        let (told, wait) = self.waits.get(&node)?;
+        let is_over = self.reports.get(&node).is_some_and(|(heard, _)| heard > told);
+        (now.since(*told) < FRESH && !is_over).then_some(wait)
     }
 
     pub fn watch_relays(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {

@@ -109,7 +109,12 @@ impl Api {
 
     fn view(&self) -> Result<Arc<View>, Failure> {
         let view = self.views.borrow().clone();
-        view.ok_or_else(|| Failure::unavailable("this aggregator has not yet heard from the coordinators"))
+        view.ok_or_else(|| match self.node.folder_wait() {
+            Some(wait) => {
+                Failure::unavailable(format!("{} {}", self.node.id, wait.advice(self.node.id.role)))
+            }
+            None => Failure::unavailable("this aggregator has not yet heard from the coordinators"),
+        })
     }
 
     /// After a pause, the last view says nothing of the present.

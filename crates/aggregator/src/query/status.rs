@@ -232,6 +232,7 @@ impl View {
                 } else {
                     info.state
                 },
+                waits: self.cluster.wait(self.now, node).map(|wait| wait.advice(node.role)),
                 site: info.site.clone(),
                 peer: info.peer,
                 public: info.public,

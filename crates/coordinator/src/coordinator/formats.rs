@@ -41,17 +41,4 @@ impl<B: Background> Coordinator<B> {
             _ => true,
         }
     }
-
-    /// Whether a gateway or aggregator has gone back to a release that doesn't know the log's rules. The node then counts as down.
-    pub(super) fn is_outdated(&self, node: NodeId) -> bool {
-        self.state.format == Format::NEWEST
-            && matches!(node.role, Role::Gateway | Role::Aggregator)
-            && self.releases.get(&node).is_some_and(|release| *release < FIRST_OF_NEWEST)
-    }
-
-    pub(super) fn note_release(&mut self, node: NodeId, release: [u16; 3]) {
-        if self.releases.insert(node, release) != Some(release) && self.is_outdated(node) {
-            tracing::warn!("{node} has an older release than the cluster, and gets no work; upgrade it");
-        }
-    }
 }

@@ -1,5 +1,6 @@
 //! Heartbeats, gossip and the other messages of membership.
 
+use nordlicht_core::folder::needs_committing;
 use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, MemberMessage};
@@ -18,10 +19,11 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Heartbeat(beat), _) => {
                 // One that has less than before its start doubts its revocations.
                 let wanted = self.version_for(from).max(beat.saved_version.min(state.map_version()));
-                if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out)
-                    && !self.is_outdated(from)
-                    && self.liveness.counts(now, from, beat.sent)
-                {
+                let is_in_place = self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out);
+                if is_in_place {
+                    self.claims.on_heartbeat(now, from, &beat);
+                }
+                if is_in_place && self.is_admitted(from) && self.liveness.counts(now, from, beat.sent) {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                     self.liveness.on_map_version(now, from, beat.map_version, wanted);
                 }
@@ -31,9 +33,14 @@ impl<B: Background> Coordinator<B> {
                 self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
                 self.node_changes.on_heartbeat(from, beat.map_version);
                 if beat.wants_echo || self.timekeeper.sure_time(now).is_none() || beat.map_version < wanted {
-                    self.echo(now, from, (beat.boot, beat.sent), wanted, out);
+                    let is_served = beat.map_version > 0
+                        || !needs_committing(from.role)
+                        || is_in_place && self.may_have_first_map(from);
+                    self.echo(now, from, (beat.boot, beat.sent), if is_served { wanted } else { 0 }, out);
                 }
             }
+            (MemberMessage::Folder { boot, folder }, _) => self.claims.on_folder(from, boot, folder),
+            (MemberMessage::FetchMap { held: None }, _) if !self.may_have_first_map(from) => {}
             (MemberMessage::Time { stamp, time, device_clocks }, _) if stamp.boot == self.boot => {
                 self.timekeeper.on_told(from, stamp.clock, now, time, device_clocks);
             }
@@ -68,9 +75,10 @@ impl<B: Background> Coordinator<B> {
                 self.shown.hear_of_devices(now, from, &versions, &state)
             }
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
-            (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
+            (MemberMessage::Report(report), Some(_)) if self.floor.is_some() && self.is_admitted(from) => {
                 self.liveness.on_report(now, from, &report);
-                self.note_release(from, report.version);
+                self.releases.insert(from, report.version);
+                self.claims.on_report(from, &report);
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {

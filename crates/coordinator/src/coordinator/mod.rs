@@ -4,6 +4,7 @@ mod additions;
 mod answers;
 pub mod background;
 mod enrolment;
+mod folders;
 mod formats;
 mod lineage;
 mod members;
@@ -33,6 +34,7 @@ use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
 use self::background::{Background, Job, Worker};
 use self::enrolment::{Notices, Warnings};
+use self::folders::Claims;
 pub use self::lineage::TOGETHER;
 use self::node_changes::NodeChanges;
 use self::peers::{Gossip, PeerMessage, Peers};
@@ -122,6 +124,7 @@ pub struct Coordinator<B = Worker> {
     liveness: Liveness,
     /// As each node has last reported it. Those of 0.5.0 tell coordinators none.
     releases: HashMap<NodeId, [u16; 3]>,
+    claims: Claims,
     partings: Partings,
     holders: Holders,
     notices: Notices,
@@ -182,6 +185,7 @@ impl<B: Background> Coordinator<B> {
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
             releases: HashMap::new(),
+            claims: Claims::default(),
             partings: Partings::default(),
             holders: Holders::default(),
             notices: Notices::default(),
@@ -492,6 +496,7 @@ impl<B: Background> Coordinator<B> {
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
         self.upgrade(now, cluster, out);
+        self.commit_folders(now, cluster, out);
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
             self.insist(now, voters.version, step, out);
         }

@@ -11,7 +11,7 @@ use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use super::dates::Dates;
-use super::{Outcomes, State};
+use super::{Folders, Outcomes, State};
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
@@ -55,6 +55,9 @@ pub struct Additions {
     pub(crate) readers_upgraded: bool,
     /// The figures of dispatches, and of streamed setpoints.
     pub(super) told: [Outcomes; 2],
+    /// Since format 6.
+    #[serde(skip_serializing_if = "Folders::is_unused")]
+    pub(super) folders: Folders,
 }
 
 impl State {

@@ -3,6 +3,7 @@
 mod dates;
 mod enrolment;
 mod epochs;
+mod folders;
 mod format;
 mod history;
 mod orders;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use epochs::Epochs;
+pub use folders::{FolderChanges, Folders, can_spare, may_have_served};
 pub use format::{Additions, Format};
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
@@ -169,6 +171,8 @@ pub enum Command {
     },
     /// Since format 5.
     Recount(Arc<Recount>),
+    /// Since format 6.
+    Folders(FolderChanges),
 }
 
 impl Command {
@@ -328,6 +332,7 @@ impl State {
             Command::Revoked { at, ref tokens } => restore::revoke_again(self, index, at, tokens),
             Command::UndoneSeatings(ref all) => self.additions.undone_seatings = all.clone(),
             Command::Recount(ref recount) => restore::recount(self, index, recount),
+            Command::Folders(ref changes) => self.change_folders(changes),
             Command::ReadersUpgraded => self.additions.readers_upgraded = true,
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
@@ -426,6 +431,7 @@ impl State {
         if outcome.is_ok() {
             self.note_date(&order, &who, &precondition, true_time);
             self.note_undated_setpoint(&order, true_time);
+            self.forget_folders_of_removed_nodes();
         }
         let is_streamed = order.is_streamed();
         // It may have been on its way while the time stepped.

@@ -50,7 +50,7 @@ pub struct Disk {
     pub holes: Vec<Holes>,
     damaged: BTreeSet<FileId>,
     pub kept_from: Window,
-    had_log: bool,
+    pub had_log: bool,
     pub was_open_from: Option<Window>,
     /// By their histories.
     pub memos: BTreeMap<u64, Memo>,

@@ -3,6 +3,7 @@
 mod balance;
 mod disk;
 mod enrolment;
+mod folders;
 mod full_disks;
 mod history;
 mod leases;

@@ -213,6 +213,9 @@ fn gateways_that_were_added_since_are_awaited_and_their_loss_is_named() {
         assert_eq!(catalogue(&world).sites_of_unknown_logs(&backup.after()), ["site-0", "site-1"]);
 
         world.disks.retain(|index, _| have_disks || *index < 3);
+        for index in [3, 4] {
+            world.folders.entry(gateway(index)).or_default().is_chosen = !have_disks;
+        }
         [3, 4].into_iter().for_each(|index| add(&mut world, index));
         assert_eq!(unknown(&world), [0u16; 0]);
         assert_eq!(catalogue(&world).has_lost(0, &backup.after()), !have_disks);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::time::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
+use nordlicht_core::folder::FolderSeen;
 use nordlicht_core::member::{ClockReport, Member};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::member::{
@@ -89,6 +90,8 @@ pub struct World {
     pub replies: Vec<Result<Reply, Refusal>>,
     /// The map versions that nodes say they had before their start.
     pub saved_versions: BTreeMap<NodeId, u64>,
+    /// The folders of the nodes that don't run on the default.
+    pub folders: BTreeMap<NodeId, FolderSeen>,
     pub wall_steps_s: [i64; 3],
     pub devices: Devices,
     /// The moment of the last reading that gateways have saved.
@@ -133,6 +136,7 @@ impl World {
             aggregators_report: false,
             replies: Vec::new(),
             saved_versions: BTreeMap::new(),
+            folders: BTreeMap::new(),
             wall_steps_s: [0; 3],
             devices: Devices::Few,
             saved_until: 0,
@@ -279,6 +283,12 @@ impl World {
                 {
                     member.pass_on_device_clocks(now, clock_report);
                 }
+                let has_served =
+                    node.role == Role::Gateway && self.disks.get(&node.index).is_some_and(|it| it.had_log);
+                member.on_folder(FolderSeen {
+                    has_served,
+                    ..self.folders.get(&node).copied().unwrap_or_default()
+                });
                 member.tick(now, &mut out);
                 if let Some(map) = member.map().filter(|_| {
                     node.role == Role::Gateway && member.report_due(now) && self.unreporting != Some(node)
@@ -362,6 +372,7 @@ impl World {
                 {
                     continue;
                 }
+                Message::Member(MemberMessage::Folder { .. }) if self.outdated.contains(&from) => continue,
                 Message::Member(MemberMessage::Report(report)) if self.outdated.contains(&from) => {
                     report.version = [0, 5, 1];
                 }

@@ -12,6 +12,7 @@ use super::Lane;
 use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
+use crate::folder::{FolderSeen, Verdict};
 use crate::map_update::{MapId, MapUpdate};
 use crate::products::Amendment;
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Settings, Witnesses};
@@ -136,6 +137,17 @@ pub enum MemberMessage {
     SignsWith([u8; 32]),
     /// To a gateway, before each echo: no node that reads blocks has release 0.5.0 any more, or can go back to it.
     Upgraded,
+    /// A gateway or aggregator to every coordinator, before each heartbeat: the data folder that this boot runs on.
+    Folder {
+        boot: u64,
+        folder: FolderSeen,
+    },
+    /// The leader to that boot of the node. Aggregators are told too while the node waits, for the status.
+    FolderVerdict {
+        node: NodeId,
+        boot: u64,
+        verdict: Verdict,
+    },
 }
 
 /// The keys whose commands a relay tells devices to obey, and the number of that list.

@@ -74,6 +74,7 @@ impl Message {
         match self {
             Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
             Self::Member(member::MemberMessage::Report(_) | member::MemberMessage::Greeting) => true,
+            Self::Member(member::MemberMessage::Folder { .. }) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
             Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
             Self::Census(census::CensusMessage::Excerpts { .. }) => true,

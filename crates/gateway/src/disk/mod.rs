@@ -2,7 +2,6 @@
 
 pub(crate) mod health;
 pub mod lacking;
-pub(crate) mod late;
 pub(crate) mod log;
 pub mod recall;
 mod recount;

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{FileId, Seal, settled_before};
+use nordlicht_core::folder::{FolderDuty, FolderSeen};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
@@ -150,6 +151,11 @@ impl Gateway {
 
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.member.map()
+    }
+
+    /// See [`Member::on_folder`].
+    pub fn on_folder(&mut self, seen: FolderSeen) -> Option<FolderDuty> {
+        self.member.on_folder(seen)
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {

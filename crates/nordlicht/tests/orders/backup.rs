@@ -71,9 +71,10 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     cluster.start_all();
     assert_eq!(cluster.audit(), ["default limit 3000 W for each device", "disarm region 1"]);
 
-    // Every folder is put back, and nobody tells the product.
+    // Every folder is put back, and nobody tells the coordinators.
     cluster.kill_all();
     everything.iter().for_each(|(node, files)| cluster.put_files(*node, files));
+    cluster.use_disks(&[Role::Gateway, Role::Aggregator]);
     assert_starts_stopped(&mut cluster);
     let audit = cluster.audit();
     assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");

@@ -205,6 +205,13 @@ impl Cluster {
         files.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
     }
 
+    /// The operator gives up the former folders of these roles' nodes for the present ones.
+    pub fn use_disks(&self, roles: &[Role]) {
+        for node in self.nodes().into_iter().filter(|node| roles.contains(&node.role)) {
+            fs::write(self.dir.data_path(node).join(nordlicht_core::folder::USE_THIS_DISK), "").unwrap();
+        }
+    }
+
     pub fn files(&self, node: NodeId) -> Files {
         files_in(&self.dir.data_path(node))
     }

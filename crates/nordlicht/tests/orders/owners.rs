@@ -176,6 +176,7 @@ fn megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_t
     eventually("later files", || (0..2).any(has_later).then_some(()));
     cluster.kill_all();
     (0..2).for_each(|index| cluster.put_files(Role::Aggregator.node(index), &Default::default()));
+    cluster.use_disks(&[Role::Aggregator]);
     cluster.start_all();
     // On a crowded machine, the gateways may have sent a revision that came too late to count.
     let is_back = |(old, new): (&(f64, f64, f64), &(f64, f64, f64))| old == new || old.0 < new.0;

@@ -426,7 +426,11 @@ impl Links {
     fn outsider_may_send(&self, from: NodeId, message: &Message) -> bool {
         self.me.role == Role::Coordinator
             && match message {
-                Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap { .. }) => true,
+                Message::Member(
+                    MemberMessage::Heartbeat(_)
+                    | MemberMessage::Folder { .. }
+                    | MemberMessage::FetchMap { .. },
+                ) => true,
                 Message::Member(MemberMessage::Raft(_) | MemberMessage::Replaced { .. }) => {
                     from.role == Role::Coordinator
                 }

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use nordlicht_core::disk::Disk;
-use nordlicht_runtime::RealDisk;
+use nordlicht_core::folder::{FolderDuty, FolderSeen, USE_THIS_DISK};
+use nordlicht_runtime::{RealDisk, folder_id};
 
 use crate::*;
 
@@ -71,26 +72,62 @@ fn nothing_touches_a_disk_that_is_mounted_late() {
 }
 
 #[test]
-fn a_node_starts_again_when_its_own_disk_is_mounted() {
+fn a_node_that_saves_no_readings_or_history_starts_again_when_its_own_disk_is_mounted() {
     let cluster = Cluster::new();
-    let nodes = Vec::from_iter(OTHERS.into_iter().chain([COORDINATOR]).map(|id| cluster.start(id)));
+    let nodes = [CONTROLLER, Role::Relay.node(0), COORDINATOR].map(|id| cluster.start(id));
     for data in nodes.iter().map(|node| cluster.dir.data_path(node.id)) {
         mount(&data, files(&data).keys());
     }
     until(|| nodes.iter().all(|node| node.starts_again()).then_some(()));
 }
 
+fn seen(node: &Node) -> FolderSeen {
+    let mut shown = FolderSeen::default();
+    node.tend_folder(|seen| {
+        shown = seen;
+        None
+    });
+    shown
+}
+
 #[test]
-fn a_gateway_stays_with_its_readings_and_reports_the_mount() {
+fn a_gateway_or_aggregator_reports_the_mount_and_moves_only_when_told() {
     let cluster = Cluster::new();
-    let (data, node) = (cluster.dir.data_path(GATEWAY), cluster.start(GATEWAY));
-    node.disk().create("readings-0000000001.seg").unwrap();
-    node.disk().sync_folder().unwrap();
-    mount(&data, files(&data).keys());
-    until(|| {
+    for id in [GATEWAY, Role::Aggregator.node(0)] {
+        let (data, node) = (cluster.dir.data_path(id), cluster.start(id));
+        let own = seen(&node).id;
+        mount(&data, files(&data).keys());
+        let mounted = until(|| seen(&node).mounted);
         let mut report = Report::default();
         node.add_counters(&mut report);
-        (report.gauges.get("disk_displaced") == Some(&1.0)).then_some(())
-    });
-    assert!(!node.stopping());
+        assert_eq!((report.gauges["disk_displaced"], seen(&node).id, node.stopping()), (1.0, own, false));
+        assert_eq!(mounted, folder_id(&data.metadata().unwrap()));
+        node.tend_folder(|_| Some(FolderDuty::Move));
+        assert!(node.starts_again());
+    }
+}
+
+#[test]
+fn the_operators_file_is_seen_while_the_node_runs_and_deleted_only_when_told() {
+    let cluster = Cluster::new();
+    let (choice, node) = (cluster.dir.data_path(GATEWAY).join(USE_THIS_DISK), cluster.start(GATEWAY));
+    assert!(!seen(&node).is_chosen);
+    fs::write(&choice, "").unwrap();
+    until(|| seen(&node).is_chosen.then_some(()));
+    assert!(choice.exists());
+    node.tend_folder(|_| Some(FolderDuty::DropChoice));
+    until(|| (!choice.exists()).then_some(()));
+}
+
+#[test]
+fn a_gateway_refuses_to_leave_behind_the_readings_that_release_0_5_saved_beside_its_mount_point() {
+    let cluster = Cluster::new();
+    let config = cluster.config(GATEWAY);
+    let beside = config.data.with_extension("unmounted");
+    for (folder, is_refused) in [("brought", false), ("data", true)] {
+        fs::create_dir_all(beside.join(folder)).unwrap();
+        fs::write(beside.join(folder).join("readings-0000000001.seg"), "acked").unwrap();
+        let error = Node::start(&config).err().map(|error| error.to_string());
+        assert_eq!(error.as_ref().is_some_and(|it| it.contains("run 0.5.1")), is_refused, "{error:?}");
+    }
 }

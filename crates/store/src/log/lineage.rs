@@ -6,6 +6,7 @@ use nordlicht_core::catalogue::{LogMark, RUNS_KEPT};
 use nordlicht_core::disk::Disk;
 
 use super::unless_missing;
+use crate::legacy::inherited::Inherited;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Run {
@@ -26,27 +27,6 @@ impl Run {
         let (number, id) = (field(10)?, field(16)?);
         let run = Self { number, id, former: LogMark { run: field(16)?, position: field(16)? } };
         (run.name() == name).then_some(run)
-    }
-}
-
-/// By the place `at`, this log had all that another had up to its place `of`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Inherited {
-    of: LogMark,
-    at: LogMark,
-}
-
-impl Inherited {
-    fn name(&self) -> String {
-        let Self { of, at } = self;
-        format!("readings-{:x}-{:x}-{:x}-{:x}.heir", of.run, of.position, at.run, at.position)
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        let mut fields = name.strip_prefix("readings-")?.strip_suffix(".heir")?.split('-');
-        let mut field = || u64::from_str_radix(fields.next()?, 16).ok();
-        let mut mark = || Some(LogMark { run: field()?, position: field()? });
-        Some(Self { of: mark()?, at: mark()? }).filter(|it| it.name() == name)
     }
 }
 
@@ -91,14 +71,6 @@ impl Lineage {
         let own = Vec::from_iter(self.ends().chain([self.mark(position)]));
         let others = self.inherited.iter().rev().filter(|it| it.at.is_within(&own)).map(|it| it.of);
         self.ends().chain(others).chain([self.mark(position)]).collect()
-    }
-
-    /// At `position` it has all of a log whose runs end at `ends`. The next start tells.
-    pub fn inherit(&self, disk: &dyn Disk, position: u64, ends: &[LogMark]) -> io::Result<()> {
-        for &of in ends.iter().filter(|it| it.run != 0) {
-            disk.create(&Inherited { of, at: self.mark(position) }.name())?;
-        }
-        disk.sync_folder()
     }
 
     /// Begins a run that goes on from `position`. Without one it begins another log, which claims nothing of this.

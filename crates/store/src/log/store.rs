@@ -283,11 +283,6 @@ impl Store {
         self.lineage.all_ends(self.position())
     }
 
-    /// It has committed every reading of the log that has these [`Store::runs`].
-    pub(crate) fn inherit(&self, runs: &[LogMark]) -> io::Result<()> {
-        self.lineage.inherit(&*self.shared.disk, self.position(), runs)
-    }
-
     /// How many damaged blocks have been found since opening. Where there is no index, a stretch counts as one.
     pub fn damaged(&self) -> u64 {
         self.shared.lock().damaged

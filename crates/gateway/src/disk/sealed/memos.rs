@@ -43,19 +43,6 @@ pub fn save(disk: &dyn Disk, memo: &Memo) -> io::Result<MemoId> {
     Ok(memo.id)
 }
 
-/// Only the coordinators can tell which of two memos of one history is the newer, so both are kept until the next.
-pub fn bring(from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
-    for (name, bytes) in names(from)?.into_iter().filter_map(|name| Some((name.clone(), read(from, &name)?)))
-    {
-        match read(to, &name) {
-            None => write(to, &name, &bytes)?,
-            Some(own) if own != bytes => write(to, &format!("{name}.brought"), &bytes)?,
-            Some(_) => {}
-        }
-    }
-    Ok(())
-}
-
 fn write(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let file = disk.create(UNFINISHED)?;
     file.set_size(0)?;
