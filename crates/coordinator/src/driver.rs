@@ -57,7 +57,8 @@ impl Driver {
         let node = Node::start(config)?;
         let (poster, waker) = (node.handle(), node.waker());
         let cannot_open = || format!("cannot open {}", config.data.display());
-        let provenance = Provenance::of(&config.data, config.secrets.cluster(), node.id.index);
+        let provenance =
+            Provenance::of(&config.data, node.real_disk(), config.secrets.cluster(), node.id.index);
         let options = Options {
             me: node.id.index,
             boot: node.boot,

@@ -38,6 +38,8 @@ pub struct Handle {
     pub boot: u64,
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
+    /// The folder under `disk`.
+    real: Arc<RealDisk>,
     watch: FolderWatch,
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
@@ -93,6 +95,7 @@ impl Node {
             boot,
             links,
             disk,
+            real,
             watch,
             last_version,
             drill,
@@ -143,6 +146,11 @@ impl Handle {
 
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
+    }
+
+    /// The same without a drill's faults, for files that are never fsynced.
+    pub fn real_disk(&self) -> Arc<dyn Disk> {
+        self.real.clone()
     }
 
     /// Shows a gateway's or aggregator's state machine its folder, and does what the machine asks. Never blocks.

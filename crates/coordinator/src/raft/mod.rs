@@ -13,6 +13,7 @@ pub(crate) mod record;
 #[cfg(test)]
 mod replay_tests;
 mod rpc;
+mod stamp;
 mod store;
 mod task;
 #[cfg(test)]

@@ -3,14 +3,18 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use nordlicht_core::ClusterTime;
+use nordlicht_core::disk::Disk;
+use nordlicht_runtime::folder_id;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::file::Contents;
 use super::record::{NAME, Origin};
+use super::stamp::{Stamp, Stamper};
 use crate::state::{Command, State};
 
 pub const REMEDY: &str = "give the coordinator its own folder, or an empty one";
@@ -18,12 +22,17 @@ pub const REMEDY: &str = "give the coordinator its own folder, or an empty one";
 const COPIED_AFTER_US: u64 = 2_000_000;
 
 /// What is known of `raft.log` from outside it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Provenance {
     /// The name of the cluster that the coordinator's keys are of.
     pub cluster: String,
-    /// The file's ctime, in microseconds since 1970. No copy of the file can keep that.
+    /// The file's ctime, in microseconds since 1970. No copy of the file can keep that, but a `chown` changes it too.
     pub changed_us: Option<u64>,
+    /// The file's mtime. A copy may keep that.
+    pub modified_us: Option<u64>,
+    pub stamp: Option<Stamp>,
+    /// Renews the stamp from now on.
+    pub stamper: Option<Stamper>,
     pub home: Home,
 }
 
@@ -31,7 +40,7 @@ pub struct Provenance {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
     pub coordinator: u16,
-    /// The folder's time of birth, or its inode where the file system keeps none. No copy of the folder can keep that.
+    /// See [`folder_id`].
     pub folder: u64,
 }
 
@@ -44,29 +53,45 @@ pub struct Copied {
 }
 
 impl Provenance {
-    pub fn of(data: &Path, cluster: String, coordinator: u16) -> io::Result<Self> {
-        let (log, folder) = (data.join(NAME).metadata().ok(), data.metadata()?);
-        let changed_us = log.map(|log| (log.ctime() * 1_000_000 + log.ctime_nsec() / 1000) as u64);
-        let born = folder.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-        let folder = born.map_or(folder.ino(), |born| born.as_nanos() as u64);
-        Ok(Self { cluster, changed_us, home: Home { coordinator, folder } })
+    /// `folder` is the real folder at `data`.
+    pub fn of(data: &Path, folder: Arc<dyn Disk>, cluster: String, coordinator: u16) -> io::Result<Self> {
+        let log = data.join(NAME).metadata().ok();
+        Ok(Self {
+            cluster,
+            changed_us: log.as_ref().map(|log| (log.ctime() * 1_000_000 + log.ctime_nsec() / 1000) as u64),
+            modified_us: log.map(|log| log.modified().map(micros)).transpose()?,
+            stamp: Stamp::find(data),
+            stamper: Some(Stamper::new(folder)),
+            home: Home { coordinator, folder: folder_id(&data.metadata()?).0 },
+        })
     }
 
     pub fn copy(&self, contents: &Contents) -> Option<Copied> {
         // Format 1 has no times of writing, but its marks were saved twice a second.
         let marked_us = contents.mark.saved_at().filter(|_| contents.cluster.is_none()).map(|wall| wall.0);
-        let times = self.changed_us.zip(contents.written_us.or(marked_us));
         let is_copy = contents.copied.is_some()
-            || times.is_some_and(|(changed, written)| changed > written + COPIED_AFTER_US)
+            || contents.written_us.or(marked_us).is_some_and(|written_us| self.has_changed_since(written_us))
             || contents.home.is_some_and(|home| home != self.home);
         let is_anothers = contents.home.is_some_and(|home| home.coordinator != self.home.coordinator);
         is_copy.then_some(Copied { last_index: contents.last_log_id()?.index, is_anothers })
+    }
+
+    /// Whether somebody else has put the file there, or written to it, since the coordinator's last write in it.
+    fn has_changed_since(&self, written_us: u64) -> bool {
+        let is_later = |time: Option<u64>| time.is_some_and(|time| time > written_us + COPIED_AFTER_US);
+        let is_only_metadata =
+            !is_later(self.modified_us) && self.stamp.is_some_and(|stamp| stamp.vouches_for(written_us));
+        is_later(self.changed_us) && !is_only_metadata
     }
 }
 
 /// By the clock that the file system uses.
 pub fn file_time_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
+    micros(SystemTime::now())
+}
+
+pub fn micros(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
 impl Origin {

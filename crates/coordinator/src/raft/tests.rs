@@ -244,7 +244,7 @@ fn a_log_is_a_copy_if_its_file_or_folder_is_not_the_one_that_it_was_written_to()
     let log = Contents { entries, home: Some(home), written_us: Some(written_us), ..Contents::default() };
     let is_anothers = |log: &Contents, home, later_s: u64| {
         let changed_us = Some(written_us + later_s * 1_000_000);
-        Provenance { cluster: String::new(), changed_us, home }.copy(log).map(|copy| copy.is_anothers)
+        Provenance { changed_us, home, ..Provenance::default() }.copy(log).map(|copy| copy.is_anothers)
     };
     assert_eq!(is_anothers(&log, home, 1), None);
     assert_eq!(is_anothers(&log, home, 3), Some(false));
@@ -255,6 +255,69 @@ fn a_log_is_a_copy_if_its_file_or_folder_is_not_the_one_that_it_was_written_to()
     let mark = postcard::to_stdvec(&(written_us + 60_700_000, 60_000_000_i64, 0_u64)).unwrap();
     let old = Contents { home: None, written_us: None, mark: postcard::from_bytes(&mark).unwrap(), ..log };
     assert_eq!([1, 3].map(|later_s| is_anothers(&old, home, later_s)), [None, Some(false)]);
+}
+
+#[test]
+fn a_later_ctime_is_no_copy_if_the_mtime_and_the_stamp_fit_the_last_write() {
+    let written_us: u64 = 1_800_000_000_000_000;
+    let log = Contents { entries: [entry(1, 0)].into(), written_us: Some(written_us), ..Contents::default() };
+    let at = |ms: i64| written_us.saturating_add_signed(ms * 1000);
+    let is_copy = |modified_ms, stamp_ms: Option<i64>| {
+        let (changed_us, modified_us) = (Some(at(3_600_000)), Some(at(modified_ms)));
+        let stamp = stamp_ms.map(|ms| super::stamp::Stamp(at(ms)));
+        Provenance { changed_us, modified_us, stamp, ..Provenance::default() }.copy(&log).is_some()
+    };
+    assert!(!is_copy(0, Some(5)), "chown");
+    assert!(!is_copy(0, Some(-5000)), "chown after a power cut");
+    assert!(is_copy(3_600_000, Some(5)), "cp, or touch");
+    assert!(is_copy(0, Some(500)), "cp -p of a log that lacks the last write");
+    assert!(is_copy(0, None) && is_copy(0, Some(-3_600_000)), "an earlier release has written it");
+}
+
+/// Whether a real log passes for a copy after a shell command. The folder `old` has a faithful copy from before the last write.
+fn is_copy_after(command: &str) -> bool {
+    let home = tempfile::tempdir().unwrap();
+    let (data, pause) =
+        (home.path().join("data"), |ms| std::thread::sleep(std::time::Duration::from_millis(ms)));
+    let run = |command| {
+        let status = std::process::Command::new("sh").args(["-c", command]).current_dir(&home).status();
+        assert!(status.unwrap().success(), "{command}");
+    };
+    let disk: Arc<dyn Disk> = Arc::new(nordlicht_runtime::RealDisk::open(&data).unwrap());
+    let provenance = || Provenance::of(&data, disk.clone(), String::new(), 0).unwrap();
+    let stamp = || provenance().stamp.map_or(0, |stamp| stamp.0);
+    let store = Store::open(disk.clone(), true, &provenance()).unwrap();
+    store.record(Record::Entry(entry(1, 0)));
+    for then in ["cp -a data old", "true"] {
+        let last = stamp();
+        while stamp() == last {
+            pause(500);
+            store.save_mark(Default::default());
+            pause(300);
+        }
+        run(then);
+    }
+    store.close();
+    pause(2100);
+    run(command);
+    provenance().copy(&Contents::load(&*disk).unwrap().0).is_some()
+}
+
+#[test]
+fn no_change_of_metadata_passes_for_a_copy_and_no_copy_for_a_change_of_metadata() {
+    let ways = [
+        ("chown -R $(id -u) data && chmod -R g+rw data", false),
+        ("cp -al data links && mv data/raft.log . && mv raft.log data", false),
+        ("touch data/raft.log", true),
+        ("cp old/raft.log data", true),
+        ("cp -p old/raft.log data", true),
+        ("mv old/raft.log data", true),
+        ("cp -a old/. data", true),
+        ("rm data/* && cp -a old/. data", true),
+        ("rm data/* && mv old/* data", true),
+    ];
+    let asking = ways.map(|(command, _)| std::thread::spawn(move || (command, is_copy_after(command))));
+    assert_eq!(asking.map(|thread| thread.join().unwrap()), ways);
 }
 
 #[test]

@@ -101,7 +101,7 @@ impl Store {
         let (shared, home) = (Arc::new((Mutex::new(inner), Condvar::new())), provenance.home);
         let unreadable = (ending == Ending::Unreadable).then(|| disk.clone());
         let store = Self { shared, forming, home, unreadable };
-        let writer = Writer::new(store.clone(), disk);
+        let writer = Writer::new(store.clone(), disk, provenance.stamper.clone());
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || writer.run())?;
         Ok(store)
     }

@@ -15,6 +15,7 @@ use super::{Inner, Store};
 use crate::raft::file::Contents;
 use crate::raft::origin::file_time_us;
 use crate::raft::record::{NAME, Record};
+use crate::raft::stamp::Stamper;
 
 const REWRITTEN: &str = "raft.new";
 const COMPACTED: &str = "raft.next";
@@ -37,6 +38,7 @@ struct Compaction {
 pub struct Writer {
     store: Store,
     disk: Arc<dyn Disk>,
+    stamper: Option<Stamper>,
     file: Option<Box<dyn DiskFile>>,
     size: u64,
     rewritten_size: u64,
@@ -46,8 +48,8 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(store: Store, disk: Arc<dyn Disk>) -> Self {
-        Self { store, disk, file: None, size: 0, rewritten_size: 0, compaction: None, keep_as: None }
+    pub fn new(store: Store, disk: Arc<dyn Disk>, stamper: Option<Stamper>) -> Self {
+        Self { store, disk, stamper, file: None, size: 0, rewritten_size: 0, compaction: None, keep_as: None }
     }
 
     pub fn run(mut self) {
@@ -117,7 +119,8 @@ impl Writer {
             tail.extend(&bytes);
         }
         if let Some(file) = self.file.as_ref().filter(|_| !bytes.is_empty()) {
-            Record::Written(file_time_us()).write(&mut bytes);
+            let written_us = file_time_us();
+            Record::Written(written_us).write(&mut bytes);
             file.write_all_at(&bytes, self.size)?;
             file.sync()?;
             self.size += bytes.len() as u64;
@@ -129,6 +132,7 @@ impl Writer {
             {
                 return Err(io::Error::other("somebody has replaced or changed it"));
             }
+            self.stamper.iter_mut().for_each(|stamper| stamper.on_written(written_us));
         }
         Ok(())
     }
