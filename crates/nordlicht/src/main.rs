@@ -67,7 +67,7 @@ fn main() -> ExitCode {
         Cli::Export(command) => command.run(),
         Cli::Agent(command) => command.run(),
         Cli::Iec104(command) => command.run(),
-        Cli::Runtime(command) => command.run(),
+        Cli::Runtime(command) => command.run(nordlicht_operator::may_forget_token_key),
         Cli::Gateway(command) => command.run(),
         Cli::Controller(command) => command.run(),
         Cli::Relay(command) => command.run(),

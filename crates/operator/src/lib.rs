@@ -6,6 +6,7 @@ mod orders;
 mod schedule;
 mod status;
 mod stop;
+mod token_keys;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use nordlicht_api::{DEFAULT_DIR, Target, client};
 use nordlicht_core::token::TokenRole;
 use nordlicht_runtime::ClusterDir;
+pub use token_keys::may_forget_token_key;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -7,16 +7,14 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow};
-use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::message::member::Place;
-use nordlicht_core::token::{Token, TokenError, TokenRole};
 use nordlicht_wire::{DeviceId, KeyList};
 
 use crate::config::refuse_mistakes;
 use crate::files::Source;
 use crate::{
     ClusterDir, ClusterSpec, ConcentratorConfig, FactoryKeys, NodeConfig, NodeSpec, Rotated, RotationStep,
-    provision, show_token,
+    provision,
 };
 
 #[derive(clap::Subcommand)]
@@ -46,6 +44,11 @@ pub enum Command {
         /// Every device has been flashed within the last 15 rotations of the devices' keys
         #[arg(long)]
         reflashed: bool,
+        // Gains a rotation of tokens while a node is down; nothing to measure. Off, since that node may then take no
+        // token. Turn it on for a stolen key, and hand the node its files. See journal/bugs/missed-token-rotations-lock-node.md.
+        /// Rotate tokens although some aggregators or coordinators don't answer
+        #[arg(long)]
+        force: bool,
     },
     /// Print what a factory flashes into devices, one line of JSON for each.
     DeviceKeys {
@@ -70,7 +73,8 @@ pub enum Config {
 }
 
 impl Command {
-    pub fn run(self) -> Result<ExitCode> {
+    /// `may_forget_token_key` asks the nodes, with or without force, before a rotation of tokens.
+    pub fn run(self, may_forget_token_key: fn(ClusterDir, bool) -> Result<()>) -> Result<ExitCode> {
         match self {
             Self::Init { cluster_file, dir, force } => {
                 let spec = ClusterSpec::load(&cluster_file)?;
@@ -105,7 +109,7 @@ impl Command {
                     println!("{}: {}", file.display(), check(&file, devices)?);
                 }
             }
-            Self::Rotate { keys, dir, reflashed } => {
+            Self::Rotate { keys, dir, reflashed, force } => {
                 anyhow::ensure!(
                     reflashed
                         || !matches!(keys, Rotated::Devices)
@@ -113,7 +117,7 @@ impl Command {
                     "a device has keys for 16 rotations; flash the oldest again, and give --reflashed"
                 );
                 if matches!(keys, Rotated::Tokens) {
-                    require_spare_token_key(ClusterDir::open(&dir)?)?;
+                    may_forget_token_key(ClusterDir::open(&dir)?, force)?;
                 }
                 ClusterDir::rotate(&dir, keys, |step| print(&instructions(keys, step)))?;
             }
@@ -121,20 +125,6 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
-}
-
-/// The key that a rotation would forget may be the only one that running nodes take, even for an emergency stop.
-fn require_spare_token_key(dir: ClusterDir) -> Result<()> {
-    let Some(kept) = dir.token_keys_after_a_loss() else { return Ok(()) };
-    let (name, role) = ("rotate".to_owned(), TokenRole::Viewer);
-    let token = Token { id: 0, name, role, expires_ms: Some(0), errand: None, regions: Vec::new() };
-    let forged = Err(Refusal::Unauthenticated(TokenError::Forged.to_string()));
-    anyhow::ensure!(
-        show_token(&dir.into(), &token.mint_for_all(kept)?).all(|reply| reply != forged),
-        "a coordinator has yet to take up the last two token keys, and would take no token after a third; there is \
-         only one step, so hand out secrets.toml and restart each aggregator and coordinator"
-    );
-    Ok(())
 }
 
 /// For what the operator must have read before the tool goes on, unless the reader has chosen to leave.

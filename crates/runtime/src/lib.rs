@@ -37,7 +37,7 @@ pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use files::owner_file;
 pub use folder::folder_id;
-pub use link::{MAX_MESSAGE_BYTES, ask_coordinator, show_token};
+pub use link::{MAX_MESSAGE_BYTES, ask_coordinator, show_token, show_token_to};
 pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
-pub use operator::{ask_coordinator, show_token};
+pub use operator::{ask_coordinator, show_token, show_token_to};
 pub use receiver::Receiver;
 pub use thread::LinkThread;
 pub use tls::Tls;

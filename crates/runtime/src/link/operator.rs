@@ -67,18 +67,22 @@ pub fn show_token(
 ) -> impl Iterator<Item = Result<Reply, Refusal>> + use<> {
     let (post, answers) = std::sync::mpsc::channel();
     for coordinator in dir.spec.with_role(Role::Coordinator).map(|node| node.id) {
-        let (dir, post, id) = (Arc::clone(dir), post.clone(), u64::from_le_bytes(crate::random()));
-        let (token, request) = (token.to_owned(), Request::Audit { after: 0, limit: 0 });
-        let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
-        let is_reply = move |message| match message {
-            Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
-            _ => None,
-        };
-        std::thread::spawn(move || {
-            post.send(ask_coordinator(&dir, coordinator, request, TOKEN_PATIENCE, is_reply))
-        });
+        let (dir, post, token) = (Arc::clone(dir), post.clone(), token.to_owned());
+        std::thread::spawn(move || post.send(show_token_to(&dir, coordinator, &token)));
     }
     answers.into_iter().flatten()
+}
+
+/// What one coordinator says to a token. None if it doesn't answer.
+pub fn show_token_to(dir: &ClusterDir, coordinator: NodeId, token: &str) -> Option<Result<Reply, Refusal>> {
+    let (id, token) = (u64::from_le_bytes(crate::random()), token.to_owned());
+    let request = Request::Audit { after: 0, limit: 0 };
+    let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
+    let is_reply = |message| match message {
+        Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
+        _ => None,
+    };
+    ask_coordinator(dir, coordinator, request, TOKEN_PATIENCE, is_reply).ok()
 }
 
 async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Message> {

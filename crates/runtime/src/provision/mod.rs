@@ -209,10 +209,12 @@ impl ClusterDir {
 
     /// One for each aggregator. Only loopback is served without TLS.
     pub fn api_urls(&self) -> Vec<String> {
-        let url = |node: &NodeSpec| {
-            Some(format!("{}://{}", if node.is_plain() { "http" } else { "https" }, node.public?))
-        };
-        self.spec.with_role(Role::Aggregator).filter_map(url).collect()
+        self.spec.with_role(Role::Aggregator).filter_map(|node| self.api_url(node.id)).collect()
+    }
+
+    pub fn api_url(&self, aggregator: NodeId) -> Option<String> {
+        let node = self.spec.node(aggregator)?;
+        Some(format!("{}://{}", if node.is_plain() { "http" } else { "https" }, node.public?))
     }
 
     pub fn api_ca_pem(&self) -> &str {
@@ -335,7 +337,7 @@ impl ClusterDir {
     }
 
     /// The token keys that the next rotation keeps, if it forgets one.
-    pub(crate) fn token_keys_after_a_loss(&self) -> Option<impl Iterator<Item = SigningKey> + use<>> {
+    pub fn token_keys_after_a_loss(&self) -> Option<impl Iterator<Item = SigningKey> + use<>> {
         let all = Vec::from_iter([self.token_signing_key()].into_iter().chain(self.former_token_keys()));
         let forgets = all.len() > keys::FORMER_TOKEN_KEYS && !self.keys.unfinished.contains_key("tokens");
         forgets.then(|| all.into_iter().take(keys::FORMER_TOKEN_KEYS))
