@@ -14,7 +14,7 @@ AGEING_S = 3
 
 @case
 def chown_at_start_ends_control(stage: Stage) -> Wrong | None:
-    """With one coordinator down, another restarts after all that images and backups do to metadata. The control does none."""
+    """With one coordinator down, another restarts with a changed owner, mode and links. The control changes none."""
     cluster, fleet = stage.started([4])
     cluster.end_nodes(SIGKILL, "coordinator:2")
     fleet.collect(15)

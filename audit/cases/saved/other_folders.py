@@ -1,11 +1,11 @@
-"""Nodes return on other data folders. They rejoin unasked if the cluster can spare the former ones, and wait otherwise."""
+"""Nodes return on other data folders. They rejoin unasked only if the cluster can spare the former ones."""
 
-import subprocess
 from signal import SIGKILL, SIGTERM
 
 from harness import Deployment, wait_for, within
 from harness.disks import Disk
 from harness.readings import pair
+from harness.tools import attempt
 
 from ..case import Stage, Wrong, case, verdict
 from .displaced_pair_hides_readings import hidden_readings
@@ -29,7 +29,7 @@ def site_on_new_disks_waits(stage: Stage) -> Wrong | None:
 
 @case
 def last_copy_is_given_up_unasked(stage: Stage) -> Wrong | None:
-    """A gateway returns with an empty disk while its partner is down. It must wait for the operator's file, and use it up.
+    """A gateway returns with an empty disk while its partner is down. It must wait for the operator's file.
 
     In the control the file is there from the start.
     """
@@ -92,10 +92,10 @@ def aggregators_mounted_late_hide_history(stage: Stage) -> Wrong | None:
     cluster.start_nodes(*aggregators)
     fleet.collect(25)
     if late:
-        said = subprocess.run([stage.binary, "status", "--dir", cluster.dir], capture_output=True, text=True, check=False)
+        said = attempt(cluster, "status")[1]
         history = [file.name for disk in late for file in disk.path.glob("*.windows")]
-        if history or "use-this-disk" not in said.stderr:
-            return Wrong(f"the bare mount points have {history}, and `status` says {said.stderr or 'nothing of it'}")
+        if history or "use-this-disk" not in said:
+            return Wrong(f"the bare mount points have {history}, and `status` says {said}")
     for disk in late:
         disk.mount()
     wait_for("a status", cluster.status)
