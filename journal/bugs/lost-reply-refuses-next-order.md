@@ -1,6 +1,6 @@
 # lost-reply-refuses-next-order
 
-**Open.** A regression of [the dates of orders](../order-dates.md): 0.5.0 is right.
+**Open.** It is now an assumption of the manual, since no rule can be right in both of its worlds. It came with [the dates of orders](../order-dates.md).
 
 **Found by** a tester of that change.
 
@@ -22,3 +22,6 @@ request held in a proxy: the same bytes come at the same times, and the first re
 
 **A third look** tried the one thing that the cluster knows beyond the bytes: whether its reply to the first order was taken. It helps in neither direction. A proxy takes a reply that it then loses, and the sender
 of a held request may have had no reply for the second either. Nor does a shorter life for requests help, since a request's age is just what its date fails to tell.
+
+**The test** plays both worlds: the second request is the newer, or it is the older and was held up whole. In both it demands a 412, and that the power doesn't move. With 1 added to the newer setpoint's date,
+it demands that the newer setpoint is in force in both. The product has not changed, so 0.5.1 passes too.

@@ -10,4 +10,4 @@
 
 **Tests:** `a_setpoint_right_after_a_resume_is_not_called_clamped`.
 
-**Cost:** a region that truly has no reserve gets null too.
+**Cost:** a region that truly has no reserve gets null too. [A later fix](setpoint-hides-no-effect.md) ended that.

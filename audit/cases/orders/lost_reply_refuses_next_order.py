@@ -1,7 +1,8 @@
-"""After a reply was lost, the sender's next setpoint must replace the one before it.
+"""Two setpoints of one sender have the same `Given-At`, and the cluster can't tell which was decided later.
 
-The sender does as docs/integrate/api.md says: `Given-At` is the `Cluster-Time` of its last reply. So both setpoints
-have the same, though the second is decided 3 s after the first has acted. In the control, the reply arrives.
+In one world, the first reply was lost and the second request is newer. In the other, the second request is older, and
+was held up whole. In both, the second must get 412 and move nothing. A sender that adds 1 to the date of its newer
+setpoint, as docs/integrate/api.md says, must get that setpoint in both. The control plays only that sender.
 """
 
 import time
@@ -9,21 +10,38 @@ import time
 from harness import wait_for
 from harness.api import call, now_ms
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, case, need, verdict
 from ..market import trading
+
+OLDER_W, NEWER_W = 50_000, -50_000
 
 
 @case
 def lost_reply_refuses_next_order(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
-    path, given = "/v1/regions/0/stream", str(now_ms(cluster))
-    reply = call(cluster, path, {"mw": 0.05}, {"Given-At": given, "Idempotency-Key": "older"})
-    wait_for("the older setpoint", lambda: fleet.given_w() > 45_000)
-    time.sleep(3)
-    given = reply[2]["Cluster-Time"] if stage.control else given
-    status, said, _ = call(cluster, path, {"mw": -0.05}, {"Given-At": given, "Idempotency-Key": "newer"})
-    time.sleep(2)
-    return verdict(
-        fleet.given_w() < 0,
-        f"the newer -50 kW got {status}, and the devices give {fleet.given_w() / 1e3:.0f} kW: {said}",
-    )
+
+    def play(world: str, added_ms: int) -> tuple[int, bool]:
+        """Returns the second request's status, and whether the devices then follow the newer setpoint."""
+        given = now_ms(cluster)
+        requests = [(OLDER_W, given), (NEWER_W, given + added_ms)]
+        first, second = requests if world == "lost" else reversed(requests)
+
+        def send(watts: int, date: int) -> int:
+            headers = {"Given-At": str(date), "Idempotency-Key": f"{world} {added_ms} {watts}"}
+            return call(cluster, "/v1/regions/0/stream", {"mw": watts / 1e6}, headers)[0]
+
+        need(send(*first) == 200, "the first setpoint was refused")
+        wait_for("the first setpoint", lambda: abs(fleet.given_w() - first[0]) < 5000)
+        status = send(*second)
+        if status == 200:
+            wait_for("the second setpoint", lambda: abs(fleet.given_w() - second[0]) < 5000)
+        else:
+            # A reversal would show within this time.
+            time.sleep(1)
+        return status, fleet.given_w() < 0
+
+    expected = {("lost", 1): (200, True), ("held", 1): (412, True)}
+    if not stage.control:
+        expected |= {("lost", 0): (412, False), ("held", 0): (412, True)}
+    seen = {worlds: play(*worlds) for worlds in expected}
+    return verdict(seen == expected, f"by world and added ms, the status and whether the newer is given: {seen}")

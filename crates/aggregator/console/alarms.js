@@ -1,7 +1,6 @@
 // What needs an operator's attention, the gravest first.
 
-import { dispatchOf, ofRestore, setpointOf } from "./consequences.js";
-import { byId, count, date, fill, make, some } from "./dom.js";
+import { byId, clock, count, date, exactMegawatts, exactShare, fill, make, some } from "./dom.js";
 import { load } from "./heat.js";
 import { PROMISED_MS } from "./timeline.js";
 
@@ -13,6 +12,20 @@ const LULL_MS = 3000;
 const OVERLOAD = 1.05;
 /** A routine move is over sooner. */
 const MOVE_MS = 30_000;
+
+/** @param {Region} region */
+const setpointOf = ({ setpoint }) =>
+  setpoint && `${exactShare(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
+
+/** @param {Region} region */
+function dispatchOf({ dispatch, armed, setpoint }) {
+  if (!dispatch) return null;
+  const { test, streamed, power_w, clamped_to_w } = dispatch;
+  const power = `${test ? "a test of " : ""}${exactMegawatts(power_w)} MW`;
+  // While it is suspended, nothing says what it will be clamped to.
+  if (!armed || setpoint) return streamed ? `at most ${power}` : power;
+  return clamped_to_w === null ? power : `${power}, clamped to ${exactMegawatts(clamped_to_w)}`;
+}
 
 /** The banner grows beyond its two lines only to show every red alarm. */
 function makeRoom() {
@@ -62,7 +75,11 @@ export class Alarms {
         "grave",
         `EMERGENCY STOP: devices keep their own schedules.${stoppedBy && ` By ${stoppedBy} UTC.`}`,
       );
-    if (status.restored_to) this.#raise("grave", ofRestore(status));
+    if (status.restored_to)
+      this.#raise(
+        "grave",
+        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders, enrolments, revocations and changes of nodes are undone. Repeat them before you resume.`,
+      );
     this.#regions(status, "grave", "DEVICES HOLD A STOP THAT WAS LOST", (it) => it.held_devices > 0, 0);
     /** @param {string} role */
     const running = (role) =>

@@ -3,11 +3,11 @@
 import { Alarms } from "./alarms.js";
 import {
   ApiError,
-  adoptLinkedToken,
   aggregator,
   get,
   getStatus,
   learnAggregators,
+  sessionOver,
   setToken,
   stream,
   token,
@@ -15,8 +15,8 @@ import {
 } from "./api.js";
 import { Audit } from "./audit.js";
 import { Charts } from "./charts.js";
-import { whileStreamed } from "./consequences.js";
 import { offerSearch } from "./device.js";
+import { closeUnlessStop } from "./dialog.js";
 import { byId, clock, some } from "./dom.js";
 import { Heat } from "./heat.js";
 import { offerOrders } from "./order-form.js";
@@ -24,6 +24,7 @@ import { Orders, switching } from "./orders.js";
 import { drawNodes, drawRegions, drawTiles } from "./panels.js";
 import { Past } from "./past.js";
 import { Outlook } from "./schedule.js";
+import { offerSignIn } from "./sign-in.js";
 import { drawStanding, ending } from "./standing.js";
 import { LIVE_MS, Timeline, WINDOW_MS } from "./timeline.js";
 import { drawWorst } from "./worst.js";
@@ -44,28 +45,38 @@ const [timeline, heat, alarms, orders] = [
 const [audit, outlook] = [new Audit(), new Outlook()];
 const past = new Past(timeline);
 const charts = new Charts((from, to) => past.show(from, to));
-/** @type {Picture} */
-const picture = { status: null, settings: null, feeders: [], placements: [], stoppedBy: "" };
-const state = {
+/** @returns {Picture} */
+const emptyPicture = () => ({
+  status: null,
+  settings: null,
+  orders: [],
+  feeders: [],
+  placements: [],
+  stoppedBy: "",
+});
+const firstState = () => ({
   /** @type {number | null} */
   chosen: null,
   worstBy: "load",
+  /** When the session began. */
+  began: performance.now(),
   /** When each source last answered. @type {Record<string, number>} */
   heard: {},
   /** Why each source last failed. @type {Record<string, string>} */
   failures: {},
   /** When the aggregator in use was taken, or last seemed well. */
-  trusted: 0,
+  trusted: performance.now(),
   /** The past that the charts show. @type {Timeline | null} */
   charted: null,
   /** The aggregator that the status is from. */
   statusFrom: "",
+  placementVersion: 0,
   isOperator: false,
   /** If there are any, the token gives orders only for these. @type {number[]} */
   regions: [],
   seesFeeders: false,
-  signedIn: true,
-};
+});
+const [picture, state] = [emptyPicture(), firstState()];
 
 /** @type {MayOrder} */
 const mayOrder = (region) =>
@@ -73,15 +84,15 @@ const mayOrder = (region) =>
 
 function draw() {
   byId("dismiss").hidden = !orders.hasFailed();
-  byId("sign-out").hidden = !state.signedIn;
-  byId("move").hidden = !state.signedIn || aggregator() === location.origin;
-  if (!state.signedIn) {
+  byId("sign-out").hidden = !token();
+  byId("move").hidden = !token() || aggregator() === location.origin;
+  if (!token()) {
     const unconfirmed = orders.unconfirmed();
     byId("banner").hidden = !unconfirmed.length;
     return alarms.draw({ ...picture, status: null }, unconfirmed);
   }
   const [{ status }, { chosen }, now] = [picture, state, performance.now()];
-  const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
+  const late = SOURCES.find((source) => now - (state.heard[source] ?? state.began) > FRESH_MS);
   const isDoubted = status?.regions.some((region) => region.stale || region.commands_stale);
   if (!late && !isDoubted && !status?.settings_stale) state.trusted = now;
   else if (now - state.trusted > TRIAL_MS) moveOn();
@@ -118,28 +129,42 @@ function moveOn() {
   state.trusted = performance.now();
 }
 
-/** @param {string} cause */
+/** Ends every read and the live stream, and forgets what the token has seen. @param {string} cause */
 function signOut(cause) {
-  if (!state.signedIn) return;
-  state.signedIn = false;
   setToken("");
-  orders.onSignedOut();
+  closeUnlessStop();
+  past.goLive();
+  past.choose(null);
+  timeline.clear();
+  if (timeline.end) charts.draw(timeline.series(null, 0));
+  timeline.end = 0;
+  Object.assign(picture, emptyPicture());
+  Object.assign(state, firstState());
   main.hidden = byId("stop").hidden = byId("resume").hidden = true;
   byId("login").hidden = false;
   byId("login-error").textContent = cause;
-  for (const id of ["clock", "caller"]) byId(id).replaceChildren();
+  for (const id of ["clock", "caller", "device", "granted"]) byId(id).replaceChildren();
 }
 
-/** Runs `work` again and again, one call at a time. @param {string} source @param {number} pauseMs @param {() => Promise<void>} work */
+/** The page stays where it is, since its own aggregator may be unable to serve it again. @param {string} token */
+function signIn(token) {
+  signOut("");
+  setToken(token);
+  [byId("login").hidden, byId("banner").hidden] = [true, false];
+  watch();
+}
+
+/** Runs `work` again and again, one call at a time, until the session ends. @param {string} source @param {number} pauseMs @param {() => Promise<void>} work */
 async function keep(source, pauseMs, work) {
-  while (state.signedIn) {
+  for (const over = sessionOver(); !over.aborted; ) {
     const asked = aggregator();
     try {
       await work();
       state.heard[source] = performance.now();
       delete state.failures[source];
     } catch (error) {
-      if (error instanceof ApiError && error.status === 401) signOut(error.message);
+      if (over.aborted) return;
+      if (error instanceof ApiError && error.status === 401) return signOut(error.message);
       state.failures[source] = error instanceof ApiError ? error.message : "the aggregator does not answer";
       if (source === "status" && asked === aggregator()) moveOn();
     }
@@ -155,22 +180,24 @@ async function backfill() {
   if (from !== null) timeline.addPage(await get(`regions/windows?from=${from}&limit=100000`, 10_000));
 }
 
-let placementVersion = 0;
 async function fetchPlacement() {
   const { map_version, feeders } = await get("placement", 10_000);
-  if (map_version >= placementVersion) [placementVersion, picture.placements] = [map_version, feeders];
+  if (map_version >= state.placementVersion)
+    [state.placementVersion, picture.placements] = [map_version, feeders];
 }
 
 /** Loads come first, so that none is held against a limit that had been lifted by then. */
 async function fetchLoadsAndSettings() {
+  const over = sessionOver();
   const loads = await (state.seesFeeders ? get("feeders") : Promise.resolve({ feeders: [] })).catch(
     (/** @type {Error} */ error) => error,
   );
+  over.throwIfAborted();
   const [askedAt, origin] = [performance.now(), aggregator()];
-  const seen = origin === state.statusFrom ? (picture.status?.map_version ?? 0) : 0;
   // An aggregator that may have missed an order refuses its settings, and the banner says so.
   /** @type {Settings | null} */
-  const fetched = picture.status?.settings_stale ? null : { seen, ...(await get("settings")) };
+  const fetched = picture.status?.settings_stale ? null : await get("settings");
+  if (fetched) picture.orders = (await get("orders")).orders;
   const [{ status }, settings] = [picture, fetched ?? picture.settings];
   const isLive = askedAt - (state.heard.status ?? 0) < FRESH_MS && origin === state.statusFrom;
   if (fetched && isLive && status?.nodes.some((node) => node.leader)) orders.compare(fetched, askedAt);
@@ -237,45 +264,15 @@ document.addEventListener("click", ({ target }) => {
     past.choose(state.chosen);
     drawSchedule();
   }
-  if (order) orders.give(switching(order, region, picture), picture);
+  if (order) orders.give(switching(order, region));
   if (order || end) byId("granted").replaceChildren();
-  if (end) orders.give(ending(end, picture), picture);
+  if (end) orders.give(ending(end));
   state.worstBy = by ?? state.worstBy;
   draw();
 });
-byId("login").addEventListener("submit", (event) => {
-  event.preventDefault();
-  setToken(/** @type {HTMLInputElement} */ (byId("token")).value);
-  if (aggregator() === location.origin) location.reload();
-  else openThere();
-});
 byId("dismiss").onclick = () => orders.dismissFailed();
-byId("sign-out").onclick = () => signOut("");
-byId("move").onclick = openThere;
-function openThere() {
-  const link = `${aggregator()}/#${new URLSearchParams({ token: token(), unconfirmed: orders.saved() })}`;
-  // A sign-out over there can't reach what this origin has stored.
-  signOut("");
-  location.assign(link);
-}
-offerOrders((order) => {
-  // While cluster time is tentative, only a version can date an order. But a stream's next setpoint outdates any version.
-  const { regions = [], map_version } = picture.status ?? {};
-  const isStreaming = regions.some((region) => region.dispatch?.streamed);
-  return orders.give(
-    {
-      ...order,
-      holds: whileStreamed(order.subject, picture.status),
-      seen: isStreaming ? undefined : map_version,
-    },
-    picture,
-  );
-}, picture);
+offerOrders((order) => orders.give(order));
 offerSearch(picture);
-addEventListener("hashchange", () => adoptLinkedToken() && location.reload());
-
-adoptLinkedToken();
-if (token()) watch();
-else signOut("");
+offerSignIn({ signIn, signOut }, orders);
 draw();
 setInterval(draw, 200);

@@ -1,6 +1,5 @@
 // The form for orders that have values.
 
-import { ofGiving, suspension } from "./consequences.js";
 import { byId, clock, make } from "./dom.js";
 import { readId, readNumber } from "./numbers.js";
 
@@ -9,6 +8,8 @@ import { readId, readNumber } from "./numbers.js";
 
 const REGION = { id: "Region" };
 const LENGTH = { for_s: "For, s" };
+/** How many decimals of a field the cluster keeps. The other fields are whole numbers. @type {Record<string, number>} */
+const DECIMALS = { mw: 6, kw: 3, percent: 1 };
 /** @param {number} amount */
 const way = (amount) => (amount ? `, which ${amount > 0 ? "raises" : "lowers"} the frequency` : "");
 
@@ -81,7 +82,9 @@ async function read(kind, form) {
   if (kind in KINDS) {
     const values = Object.entries(KINDS[kind].fields).map(([name, label]) => [
       name,
-      (name === "id" ? readId : readNumber)(label, String(form.get(name))),
+      name === "id"
+        ? readId(label, String(form.get(name)))
+        : readNumber(label, String(form.get(name)), DECIMALS[name] ?? 0),
     ]);
     const [what, path, body] = KINDS[kind].order(Object.fromEntries(values));
     return [what, path, JSON.stringify(body)];
@@ -96,8 +99,8 @@ async function read(kind, form) {
   ];
 }
 
-/** @param {(order: Order) => Promise<{ runs_out_in_s?: number } | undefined>} give @param {Picture} picture */
-export function offerOrders(give, picture) {
+/** @param {(order: Order) => Promise<{ time: number, warnings?: string[] } | undefined>} give */
+export function offerOrders(give) {
   const form = /** @type {HTMLFormElement} */ (byId("order-form"));
   const [kind, force] = [
     /** @type {HTMLSelectElement} */ (byId("kind")),
@@ -112,29 +115,30 @@ export function offerOrders(give, picture) {
   const showFields = () => byId("fields").replaceChildren(...fieldsOf(kind.value));
   kind.onchange = showFields;
   showFields();
+  // A second click may come before the file is read and the dialog covers the form.
+  let isReading = false;
   const submit = async () => {
-    const data = new FormData(form);
-    const [what, plain, body] = await read(kind.value, data);
-    const [given, id] = [kind.value, data.has("id") ? Number(data.get("id")) : /** @type {const} */ ("all")];
-    const path = force.checked ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain;
-    const consequence = `${ofGiving(given, id, picture)}${force.checked ? " It is not checked for mistakes." : ""}`;
+    const [data, given, isForced] = [new FormData(form), kind.value, force.checked];
+    isReading = true;
+    const [what, plain, body] = await read(given, data).finally(() => {
+      isReading = false;
+    });
     [force.checked, byId("granted").textContent] = [false, ""];
     const reply = await give({
-      subject: `${given}/${id}`,
+      subject: `${given}/${data.has("id") ? Number(data.get("id")) : "all"}`,
       verb: "Give",
       what,
-      consequence,
-      path,
+      note: isForced ? "It is not checked for mistakes." : undefined,
+      path: isForced ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain,
       body,
     });
-    const empty =
-      typeof reply?.runs_out_in_s === "number" ? ` THE ENERGY RUNS OUT after ${reply.runs_out_in_s} s.` : "";
-    const [suspended, at] = [suspension(given, id, picture), clock(picture.status?.time ?? 0).slice(0, 8)];
-    const held = suspended && given !== "clear-schedule" ? ` It was SUSPENDED by ${suspended}.` : "";
-    if (reply) byId("granted").textContent = `${at} UTC. Done: ${what}.${held}${empty}`;
+    if (!reply) return;
+    const warnings = make("span", "bad", (reply.warnings ?? []).join(" "));
+    byId("granted").replaceChildren(`${clock(reply.time).slice(0, 8)} UTC. Done: ${what}. `, warnings);
   };
   form.onsubmit = (event) => {
     event.preventDefault();
+    if (isReading) return;
     submit().catch((error) =>
       byId("granted").replaceChildren(make("span", "bad", `Not given. ${error.message}.`)),
     );

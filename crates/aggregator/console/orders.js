@@ -1,34 +1,32 @@
 // Asks before an order, gives it, and remembers one that was not confirmed.
 
-import { ApiError, getStatus, post } from "./api.js";
-import { ofSwitching } from "./consequences.js";
-import { byId } from "./dom.js";
+import { ApiError, post } from "./api.js";
+import { causeOf, confirmation } from "./dialog.js";
 
 /** @type {Record<string, string>} */
 const VERBS = { arm: "Arm", disarm: "Disarm", "emergency-stop": "Stop", resume: "Resume" };
 
-/** An arming, a disarming, a stop or a resume. @param {string} name @param {string | undefined} region @param {Picture} picture @returns {Order} */
-export const switching = (name, region, picture) => ({
+/** @type {Record<string, string>} */
+const NOTES = {
+  disarm: "Its devices keep to their own schedules while it is disarmed.",
+  "emergency-stop": "Every device will return to its own schedule, until an operator resumes.",
+};
+
+/** An arming, a disarming, a stop or a resume. @param {string} name @param {string | undefined} region @returns {Order} */
+export const switching = (name, region) => ({
   subject: region ? `arming/${region}` : "stop/all",
   verb: VERBS[name],
   what: `${VERBS[name]} ${region ? `region ${region}` : "the whole fleet"}`,
-  consequence: ofSwitching(name, region, picture),
+  note: NOTES[name],
   path: region ? `regions/${region}/${name}` : name,
-  seen: ["arm", "resume"].includes(name) ? (picture.status?.map_version ?? 0) : undefined,
-  holds: name === "arm" && picture.status?.emergency_stop ? (status) => status.emergency_stop : undefined,
+  halts: ["disarm", "emergency-stop"].includes(name),
 });
 
 /** @typedef {{ verb: string, what: string, text: string }} Open */
 
 export class Orders {
   /** By subject: the last order, while it is under way or has failed. It outlives a reload or a move. @type {Map<string, Open>} */
-  #open = new Map(
-    JSON.parse(
-      new URLSearchParams(location.hash.slice(1)).get("unconfirmed") ??
-        sessionStorage.getItem("unconfirmed") ??
-        "[]",
-    ),
-  );
+  #open = new Map(JSON.parse(sessionStorage.getItem("unconfirmed") ?? "[]"));
   /** Those that are under way. @type {Map<Open, { since: number, request: AbortController }>} */
   #waiting = new Map();
   /** What was asked for before this says nothing of an order that has failed. */
@@ -40,11 +38,6 @@ export class Orders {
   unseen(status) {
     if (status && !(status.map_version < (this.#unseen?.version ?? 0))) this.#unseen = null;
     return this.#unseen ? [`DONE, AND NOT YET SHOWN HERE: ${this.#unseen.what}.`] : [];
-  }
-
-  /** Whoever was about to stop the fleet must learn that it has failed, so that dialog stays. */
-  onSignedOut() {
-    if (byId("yes").textContent !== "Stop") /** @type {HTMLDialogElement} */ (byId("confirm")).close();
   }
 
   unconfirmed() {
@@ -82,12 +75,12 @@ export class Orders {
 
   /**
    * Returns the reply, if the order was confirmed.
-   * @param {Order} order @param {Picture} picture what the operator saw. No later stop is lifted.
+   * @param {Order} order
    */
-  async give(order, picture) {
+  async give(order) {
     const { subject, verb, what } = order;
-    const [openedAt, isStop] = [picture.status?.time ?? 0, verb === "Stop"];
-    if (!(await confirmed(what, order.consequence, verb, isStop))) return;
+    const [confirmed, isStop] = [await confirmation(order), verb === "Stop"];
+    if (!confirmed) return;
     const failure = (/** @type {string} */ cause) =>
       `NOT CONFIRMED: ${what}: ${cause}.${isStop ? " Run: nordlicht emergency-stop" : ""}`;
     const [earlier, open] = [this.#open.get(subject), { verb, what, text: failure("the page was left") }];
@@ -97,16 +90,12 @@ export class Orders {
     this.#waiting.set(open, { since: performance.now(), request });
     this.#save();
     try {
-      const status = order.holds && (await getStatus());
-      if (status && !order.holds?.(status))
-        throw new ApiError(412, "its dialog no longer holds; decide again");
-      const givenAt = status?.time ?? openedAt;
-      const reply = await post(order, { everywhere: isStop, givenAt, withdrawn: request.signal });
+      const reply = await post(order, confirmed.shown, { everywhere: isStop, withdrawn: request.signal });
       if (this.#open.get(subject) === open) this.#open.delete(subject);
       this.#unseen = { what, version: reply.map_version };
       return reply;
     } catch (error) {
-      const cause = /** @type {Error} */ (error).message.replace(", and limits are in watts", "");
+      const cause = causeOf(/** @type {Error} */ (error));
       open.text =
         error instanceof ApiError && error.isRefusal && !isStop
           ? `REFUSED: ${what}: ${cause}.`
@@ -122,19 +111,13 @@ export class Orders {
     return JSON.stringify([...this.#open]);
   }
 
+  /** Takes over the open orders of another tab. @param {string} saved */
+  restore(saved) {
+    this.#open = new Map(JSON.parse(saved));
+    this.#save();
+  }
+
   #save() {
     sessionStorage.setItem("unconfirmed", this.saved());
   }
-}
-
-/** @param {string} what @param {string} consequence @param {string} verb @param {boolean} isStop */
-async function confirmed(what, consequence, verb, isStop) {
-  const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
-  byId("question").textContent = `${what}?`;
-  byId("consequence").textContent = consequence;
-  Object.assign(byId("yes"), { textContent: verb, className: isStop ? "danger" : "" });
-  dialog.returnValue = "";
-  dialog.showModal();
-  await new Promise((closed) => dialog.addEventListener("close", closed, { once: true }));
-  return dialog.returnValue === "yes";
 }

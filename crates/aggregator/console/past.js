@@ -32,7 +32,7 @@ export class Past {
     const upTo = (end, span) => this.show(Math.min(end, live.end) - span, Math.min(end, live.end));
     byId("earlier").onclick = () => upTo(shown().end - shown().span / 2, shown().span);
     byId("later").onclick = () => upTo(shown().end + shown().span / 2, shown().span);
-    byId("live").onclick = () => this.#goLive();
+    byId("live").onclick = () => this.goLive();
     this.#span.onchange = () => upTo(shown().end, Number(this.#span.value));
     this.#until.onchange = () => {
       // A year that is still being typed is no time to fetch.
@@ -90,7 +90,7 @@ export class Past {
     return `${note}${log.some((page) => page.stale) ? "; orders have gaps" : ""}`;
   }
 
-  #goLive() {
+  goLive() {
     [this.timeline, this.note] = [null, ""];
     this.#asked++;
     this.#showControls(this.#live.span, "");

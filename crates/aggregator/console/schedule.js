@@ -21,6 +21,10 @@ function inWords({ region, from, until, up_w, down_w }) {
   return `${region} from ${date(from).slice(0, 16)} to ${date(until).slice(0, 16)} UTC (short of at most ${amounts})`;
 }
 
+/** @param {Commitment} sale */
+const saleInWords = ({ region, product, from, until, mw }) =>
+  `${region} (${mw} MW of ${product} from ${date(from).slice(0, 16)} to ${date(until).slice(0, 16)} UTC)`;
+
 export class Outlook {
   /** @type {import("uplot")} */
   #plot;
@@ -83,7 +87,11 @@ export class Outlook {
       unchecked.length && `RESERVE UNKNOWN: ${some("region", unchecked)}.`,
       schedule.settings_stale && "Orders may be missing.",
     ].filter(Boolean);
-    this.say(troubles.join(" "), sold.length ? "The present reserve covers it." : "Nothing is committed.");
+    const later = schedule.commitments.filter((it) => isShown(it.region) && it.until > times[QUARTERS]);
+    const calm = sold.length || later.length ? "The present reserve covers it." : "Nothing is committed.";
+    this.say(troubles.join(" "), calm);
+    const sales = later.toSorted((a, b) => a.from - b.from).map(saleInWords);
+    byId("later-sales").textContent = later.length ? `Beyond this chart: ${some("region", sales)}.` : "";
   }
 
   /** @param {string} trouble */

@@ -1,97 +1,84 @@
-// The orders in force, each with its value, end and author.
+// The orders in force, each with its value, end and author. The cluster says which are suspended.
 
-import { dispatchOf, setpointOf, suspension, underSetpoint, whileStreamed } from "./consequences.js";
-import { byId, count, date, exactMegawatts, exactShare, fillTable, make } from "./dom.js";
+import { byId, date, exactMegawatts, fillTable, make, some } from "./dom.js";
+
+/** Each kind's name, and its subject in the audit log. @type {Record<string, [string, string]>} */
+const KINDS = {
+  stop: ["Emergency stop", "stop"],
+  disarming: ["Disarmed", "arming"],
+  setpoint: ["Setpoint", "setpoint"],
+  dispatch: ["Dispatch", "dispatch"],
+  stream: ["Stream", "dispatch"],
+  test: ["Test, at most", "dispatch"],
+  schedule: ["Schedule", "schedule"],
+  droop: ["Droop", "droop"],
+  default_limit: ["Default limit", "default-limit"],
+  limit: ["Limit", "limit"],
+};
+/** @type {Record<string, string>} */
+const CAUSES = {
+  stop: "the emergency stop",
+  disarming: "the disarming",
+  setpoint: "a setpoint",
+  test: "a test",
+  schedule: "the schedule",
+};
 
 /** Each row's author. The audit log lags behind every new order, and a row that stays the same keeps its own. */
 let authors = new Map();
 
+/** One row stands for all regions' droops if they are alike, and always for their default limits. @param {OrderInForce[]} orders of one kind */
+function merged(orders) {
+  const [first] = orders;
+  const isAlike = orders.every((it) => it.value === first.value && it.suspended_by === first.suspended_by);
+  if (isAlike && ["droop", "default_limit"].includes(first.kind)) return [{ ...first, region: null }];
+  if (first.kind !== "default_limit") return orders;
+  const suspended = orders.filter((it) => it.suspended_by).map((it) => it.region ?? 0);
+  const value = `${first.value}, suspended in ${some("region", suspended)}`;
+  return [{ ...first, value, region: null, suspended_by: null }];
+}
+
 /** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {MayOrder} mayOrder */
-export function drawStanding(picture, audit, mayOrder) {
-  const [{ status, settings }, before] = [picture, authors];
-  if (!status || !settings) return;
-  /** @type {{ className: string, cells: (Node | string)[] }[]} */
-  const rows = [];
+export function drawStanding({ status, orders }, audit, mayOrder) {
+  if (!status) return;
+  const [byKind, before] = [Map.groupBy(orders, (it) => it.kind), authors];
+  const shown = Object.keys(KINDS).flatMap((kind) => {
+    const ofKind = byKind.get(kind);
+    return ofKind ? merged(ofKind) : [];
+  });
   authors = new Map();
-  /** @param {string} name @param {string} kind @param {number | "all"} id @param {string} value @param {number} [until] */
-  const add = (name, kind, id, value, until) => {
-    const place = id === "all" ? "all" : `${kind === "limit" ? "feeder" : "region"} ${id}`;
+  const rows = shown.map(({ kind, region, feeder, value, until, suspended_by }) => {
+    const [[name, subject], id] = [KINDS[kind], feeder ?? region ?? "all"];
+    const place = id === "all" ? "all" : `${feeder === null ? "region" : "feeder"} ${id}`;
     const end = make("button", "", "End");
-    end.dataset.end = `${kind}/${id}`;
-    end.setAttribute("aria-label", `End the ${kind} of ${place}`);
-    const region = kind === "limit" ? picture.placements[Number(id)]?.region : Number(id);
-    const mayEnd = mayOrder(region) && ["setpoint", "dispatch", "limit"].includes(kind);
-    const key = [name, place, ...(name === "Stream" ? [] : [value, until])].join();
-    const author = audit.author(status, kind, id) || before.get(key) || "–";
+    end.dataset.end = `${subject}/${id}`;
+    end.setAttribute("aria-label", `End the ${subject} of ${place}`);
+    const mayEnd = mayOrder(region ?? undefined) && ["setpoint", "dispatch", "limit"].includes(subject);
+    const key = [name, place, ...(kind === "stream" ? [] : [value, until])].join();
+    const author = audit.author(status, subject, id) || before.get(key) || "–";
     authors.set(key, author);
-    const suspended = value && suspension(kind, id, picture);
-    rows.push({
+    const clamped = subject === "dispatch" ? status.regions[Number(id)]?.dispatch?.clamped_to_w : null;
+    const clamp = typeof clamped === "number" ? `clamped to ${exactMegawatts(clamped)}` : "";
+    const state = suspended_by ? `suspended by ${CAUSES[suspended_by]}` : clamp;
+    const words = [value.replace(/^-/, "−"), state].filter(Boolean).join(", ");
+    return {
       className: "",
-      cells: [
-        name,
-        place,
-        suspended ? `${value}, suspended by ${suspended}` : value,
-        until ? date(until) : "–",
-        author,
-        mayEnd ? end : "",
-      ],
-    });
-  };
-  if (status.emergency_stop) add("Emergency stop", "stop", "all", "");
-  for (const { id, armed } of settings.regions) if (!armed) add("Disarmed", "arming", id, "");
-  for (const { id, setpoint, dispatch } of status.regions) {
-    if (setpoint) add("Setpoint", "setpoint", id, exactShare(setpoint.activation), setpoint.until);
-    if (!dispatch) continue;
-    const { power_w, clamped_to_w, ramp_s } = dispatch;
-    const isClamped = clamped_to_w !== null && !suspension("dispatch", id, picture);
-    const clamp = isClamped ? `, clamped to ${exactMegawatts(clamped_to_w)}` : "";
-    const value = `${exactMegawatts(power_w)} MW${ramp_s ? `, ramped over ${ramp_s} s` : ""}${clamp}`;
-    add(
-      dispatch.test ? "Test, at most" : dispatch.streamed ? "Stream" : "Dispatch",
-      "dispatch",
-      id,
-      value,
-      dispatch.until,
-    );
-  }
-  const laws = settings.regions.map(({ droop }) => `${droop.deadband_mhz} to ${droop.full_mhz} mHz`);
-  if (new Set(laws.map((law, id) => law + suspension("droop", id, picture))).size === 1)
-    add("Droop", "droop", "all", laws[0]);
-  else for (const [id, law] of laws.entries()) add("Droop", "droop", id, law);
-  add("Default limit", "default-limit", "all", `${count(settings.limit_w_per_device)} W a device`);
-  for (const [id, watts] of Object.entries(settings.feeder_limits_w))
-    add("Limit", "limit", Number(id), `${count(watts / 1e3)} kW`);
+      cells: [name, place, words, until ? date(until) : "–", author, mayEnd ? end : ""],
+    };
+  });
   fillTable(byId("standing"), rows);
 }
 
-/** It names the order that it ends, and ends no other. @param {string} subject @param {Picture} picture @returns {Order} */
-export function ending(subject, { status, settings }) {
+/** @param {string} subject @returns {Order} */
+export function ending(subject) {
   const [kind, id] = subject.split("/");
-  if (kind === "limit") {
-    const watts = settings?.feeder_limits_w[id];
-    return {
-      subject,
-      verb: "End",
-      what: `End the limit of feeder ${id}`,
-      consequence: `It returns${watts === undefined ? "" : ` from ${count(watts / 1e3)} kW`} to the default limit.`,
-      path: `feeders/${id}/limit`,
-      body: '{"limit_w":null}',
-      seen: settings?.seen ?? 0,
-    };
-  }
-  const region = status?.regions[Number(id)];
-  const value = region && (kind === "setpoint" ? setpointOf : dispatchOf)(region);
-  const freed = kind === "setpoint" && region?.armed && underSetpoint(region);
-  const holds = whileStreamed(subject, status);
+  const isLimit = kind === "limit";
   return {
     subject,
     verb: "End",
-    what: `End the ${kind} of region ${id}`,
-    consequence: holds
-      ? "It ends at once, until the stream's next setpoint."
-      : `${value ? `It is ${value}, and` : "It"} ends at once, without a ramp.${freed ? ` That starts ${freed} again.` : ""}`,
-    path: `regions/${id}/${kind}/clear`,
-    holds,
-    seen: holds ? undefined : (status?.map_version ?? 0),
+    what: `End the ${kind} of ${isLimit ? "feeder" : "region"} ${id}`,
+    note: isLimit ? "The feeder returns to the default limit." : "It ends at once, without a ramp.",
+    path: isLimit ? `feeders/${id}/limit` : `regions/${id}/${kind}/clear`,
+    body: isLimit ? '{"limit_w":null}' : undefined,
   };
 }

@@ -65,6 +65,11 @@ export class Timeline {
     this.end = end;
   }
 
+  /** Forgets everything, since the next token may see less. */
+  clear() {
+    [this.#windows, this.#commands, this.#loops, this.#off] = [new Map(), new Map(), [], []];
+  }
+
   get start() {
     return this.end - Math.ceil(this.span / this.step) * this.step;
   }

@@ -84,8 +84,6 @@ interface Gap {
 }
 
 interface Settings {
-  /** They have every order up to this map version. */
-  seen: number;
   emergency_stop: boolean;
   regions: { id: number; armed: boolean; droop: { deadband_mhz: number; full_mhz: number } }[];
   limit_w_per_device: number;
@@ -135,6 +133,7 @@ type MayOrder = (region?: number) => boolean;
 interface Picture {
   status: Status | null;
   settings: Settings | null;
+  orders: OrderInForce[];
   feeders: Aggregate[];
   placements: Placement[];
   stoppedBy: string;
@@ -158,13 +157,30 @@ interface Order {
   subject: string;
   verb: string;
   what: string;
-  consequence: string;
+  /** What holds for every such order. The cluster's preview says the rest. */
+  note?: string;
   path: string;
   body?: BodyInit;
-  /** The map version that its words go by. It is refused if they no longer hold. */
-  seen?: number;
-  /** Where no version can say whether its words hold, this asks a status from after the confirmation, which dates it. */
-  holds?: (status: Status) => boolean;
+  /** It is a stop or a disarming, which can be given without a preview. */
+  halts?: boolean;
+}
+
+interface Preview {
+  map_version: number;
+  consequences: string[];
+  warnings: string[];
+  /** The reply's cluster time, and when the reply came by the page's own clock. */
+  time: number;
+  heardAt: number;
+}
+
+interface OrderInForce {
+  kind: string;
+  region: number | null;
+  feeder: number | null;
+  value: string;
+  until: number | null;
+  suspended_by: string | null;
 }
 
 interface AuditEntry {

@@ -8,7 +8,9 @@ use utoipa::ToSchema;
 
 /// The header that says when an order was given at the earliest, in milliseconds of cluster time.
 pub const GIVEN_AT: &str = "given-at";
-/// The header in which a reply tells that time.
+/// The header in which an order names the map version of its preview.
+pub const IF_UNCHANGED: &str = "if-unchanged";
+/// The header in which a reply tells cluster time.
 pub const CLUSTER_TIME: &str = "cluster-time";
 /// The header in which a reply tells the version of the aggregator's map.
 pub const MAP_VERSION: &str = "map-version";

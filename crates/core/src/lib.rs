@@ -14,6 +14,7 @@ pub mod map_update;
 pub mod member;
 pub mod message;
 pub mod node;
+pub mod orders;
 pub mod panel;
 pub mod phase_table;
 pub mod products;

@@ -101,14 +101,30 @@ impl Settings {
 
     /// The setting that rules out any dispatch, stream or test in a region, in words.
     pub fn obstacle(&self, id: RegionId, time: ClusterTime) -> Option<String> {
+        Some(match self.suspension(id, time)? {
+            Suspension::Stop | Suspension::Disarming => {
+                format!("region {id} is disarmed or stopped, so it has no reserve; arm it or resume first")
+            }
+            Suspension::Setpoint => format!("a setpoint fixes the activation of region {id}; clear it first"),
+        })
+    }
+
+    /// The strongest setting that suspends a region's droop, schedule and dispatch.
+    pub fn suspension(&self, id: RegionId, time: ClusterTime) -> Option<Suspension> {
         let region = self.regions.get(usize::from(id))?;
-        if !region.armed || self.emergency_stop {
-            return Some(format!(
-                "region {id} is disarmed or stopped, so it has no reserve; arm it or resume first"
-            ));
+        if self.emergency_stop {
+            Some(Suspension::Stop)
+        } else if !region.armed {
+            Some(Suspension::Disarming)
+        } else {
+            region.manual.filter(|manual| time < manual.until).map(|_| Suspension::Setpoint)
         }
-        region.manual.filter(|manual| time < manual.until)?;
-        Some(format!("a setpoint fixes the activation of region {id}; clear it first"))
+    }
+
+    /// Whether a region has a stream's setpoint that has not lapsed.
+    pub fn is_streaming(&self, id: RegionId, time: ClusterTime) -> bool {
+        let dispatch = self.regions.get(usize::from(id)).and_then(|region| region.dispatch);
+        dispatch.is_some_and(|it| it.is_streamed() && time < it.until)
     }
 
     /// See [`RegionSettings::batches`].
@@ -135,6 +151,14 @@ impl Settings {
         let default = u64::from(self.limit_w_per_device) * u64::from(enrolled);
         self.feeder_limits_w.get(&feeder).copied().unwrap_or(default)
     }
+}
+
+/// A setting that keeps a region's other orders from acting. A stop and a disarming suspend its setpoint and limits too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspension {
+    Stop,
+    Disarming,
+    Setpoint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error, Ticket};
-use nordlicht_api::reply::{Done, Region, Settings};
+use nordlicht_api::reply::{Granted, Region, Settings};
 use nordlicht_api::request::Stream;
 use tokio::sync::mpsc::Sender;
 
@@ -67,7 +67,8 @@ impl Cluster {
         thread::spawn(move || {
             let Order { subject: subject @ (control, region), value, .. } = order;
             let outcome = match cluster.carry_out(&order) {
-                Ok(Done { map_version }) => {
+                Ok(Granted { map_version, warnings, .. }) => {
+                    warnings.iter().for_each(|warning| tracing::warn!(region, value, "{warning}"));
                     tracing::info!(?control, region, value, map_version, "carried out");
                     Outcome::Done
                 }
@@ -80,7 +81,8 @@ impl Cluster {
         });
     }
 
-    fn carry_out(&self, order: &Order) -> Result<Done, Error> {
+    /// Only the reply to a setpoint has more than a map version.
+    fn carry_out(&self, order: &Order) -> Result<Granted, Error> {
         let post = |path: &str, body: &[u8]| {
             self.client.post_as(&Ticket::at(order.date), path, "application/json", body)
         };

@@ -48,6 +48,8 @@ pub enum Command {
         dispatch: Dispatch,
     },
     /// Give one setpoint of a stream: clamped to what the region can spare, and ended unless another follows.
+    ///
+    /// It fails if the region will give nothing.
     Stream {
         #[command(flatten)]
         cluster: Target,
@@ -202,24 +204,17 @@ fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Er
     Ok(in_words(done.map_version))
 }
 
-/// For a dispatch or a stream's setpoint.
+/// For a setpoint, a dispatch or a stream's setpoint. It fails if power was asked for, and none will be given.
 fn give_power(cluster: &Target, path: &str, body: &impl Serialize) -> Result<String> {
-    let granted: Granted = cluster.client()?.post(
-        &format!("/v1/regions/{path}"),
-        "application/json",
-        &serde_json::to_vec(body)?,
-    )?;
-    let clamped = granted.power_w.filter(|_| granted.clamped == Some(true));
-    let lines = [
-        Some(in_words(granted.map_version)),
-        clamped.map(|watts| {
-            format!("CLAMPED to {} MW, which is all that the region can spare.", watts as f64 / 1e6)
-        }),
-        granted
-            .runs_out_in_s
-            .map(|seconds| format!("ENERGY RUNS OUT after about {seconds} s, before this ends.")),
-    ];
-    Ok(Vec::from_iter(lines.into_iter().flatten()).join("\n"))
+    let (path, body) = (format!("/v1/regions/{path}"), serde_json::to_vec(body)?);
+    let Granted { map_version, power_w, clamped, warnings, .. } =
+        cluster.client()?.post(&path, "application/json", &body)?;
+    anyhow::ensure!(
+        (power_w, clamped) != (Some(0), Some(true)),
+        "the setpoint is saved, from map version {map_version}, but CLAMPED to 0 MW.\n{}",
+        warnings.join("\n")
+    );
+    Ok([vec![in_words(map_version)], warnings].concat().join("\n"))
 }
 
 pub fn in_words(map_version: u64) -> String {
@@ -238,7 +233,9 @@ impl Command {
         Ok(match self {
             Self::Arm(region) => region.give("arm", &())?,
             Self::Disarm(region) => region.give("disarm", &())?,
-            Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
+            Self::Setpoint { region: Region { cluster, region }, setpoint } => {
+                give_power(&cluster, &format!("{region}/setpoint"), &setpoint)?
+            }
             Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
             Self::Dispatch { cluster, region, dispatch } => {
                 give_power(&cluster, &format!("{region}/dispatch"), &dispatch)?

@@ -36,6 +36,32 @@ export async function click(page, ...names) {
   for (const name of names) await page.getByRole("button", { name, exact: true }).last().click();
 }
 
+/** Fills the order form in, and submits it. */
+export async function fillIn(page, kind, values) {
+  await page.selectOption("#kind", kind);
+  for (const [name, value] of Object.entries(values)) await page.fill(`#fields [name=${name}]`, value);
+  await page.locator("#order-form [type=submit]").click();
+}
+
+/** What the open dialog says, once the cluster has answered. */
+export const promised = (page) =>
+  page.locator('#confirm[open]:not([aria-busy="true"]) #consequence').textContent();
+
+/** Fills the order form in, up to its dialog. */
+export async function propose(page, kind, values) {
+  await fillIn(page, kind, values);
+  await promised(page);
+}
+
+/** Confirms the open dialog, and gives the status of the order's reply. */
+export async function confirm(page) {
+  const reply = page.waitForResponse(
+    (it) => it.request().method() === "POST" && !it.url().includes("preview="),
+  );
+  await page.click("#yes");
+  return (await reply).status();
+}
+
 export async function picture(page, name) {
   // Gains pictures, which show what assertions miss, such as cut-off marks; nothing to measure. Off, since no test
   // reads them. Set it to a folder after changing the layout. See journal/console.md.

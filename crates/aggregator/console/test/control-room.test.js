@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { alarm, api, click, finish, openAs } from "./browser.js";
+import { alarm, api, click, finish, openAs, promised, propose } from "./browser.js";
 import { run, status, whilePaused } from "./cluster.js";
 
 async function give(page, kind, fields) {
@@ -20,7 +20,7 @@ test("an order shows with its value, end and author, and can be ended", async ()
   await row(page, "#standing", /Setpointregion 3−25%\d{4}-.*Night <b>shift/).waitFor();
   assert.equal(status().regions[3].setpoint.activation, -0.25);
   await give(page, "Dispatch", { Region: 4, MW: 0.01, "For, s": 600, Ramp: 0 });
-  await row(page, "#standing", /Dispatchregion 4\+0.010 MW.*Night/).waitFor();
+  await row(page, "#standing", /Dispatchregion 4\+0.01 MW.*Night/).waitFor();
   await give(page, "Feeder limit", { Feeder: 7, kW: 45 });
   await row(page, "#standing", /Limitfeeder 745 kW.*Night/).waitFor();
   await row(page, "#audit", "limit feeder 7 to 45000 W").waitFor();
@@ -30,8 +30,13 @@ test("an order shows with its value, end and author, and can be ended", async ()
   }
   assert.deepEqual([status().regions[3].setpoint, status().regions[4].dispatch], [null, null]);
 
-  await give(page, "Dispatch", { Region: 4, MW: 900, "For, s": 60, Ramp: 0 });
-  await alarm(page, /REFUSED: Dispatch 900 MW.*reserve/).waitFor();
+  await propose(page, "dispatch", { id: "4", mw: "900", for_s: "60", ramp_s: "0" });
+  assert.match(await promised(page), /^REFUSED: 900 MW.*reserve/);
+  await click(page, "Cancel");
+  await propose(page, "dispatch", { id: "4", mw: "0.01", for_s: "60", ramp_s: "0" });
+  run("clear-dispatch", "4");
+  await click(page, "Give");
+  await alarm(page, /REFUSED: Dispatch 0.01 MW/).waitFor();
   await click(page, "Dismiss failed orders");
   await alarm(page, "REFUSED").waitFor({ state: "detached" });
 
@@ -85,19 +90,4 @@ test("the form takes a number as it was meant, or says why not", async () => {
   await page.getByText('Not given. For, s: for "1,500", write 1.5 or 1500.').waitFor();
   run("clear-setpoint", "5");
   await finish(page, "numbers");
-});
-
-test("going back after a move to another aggregator doesn't undo a sign-out", async () => {
-  const page = await openAs("operator");
-  await whilePaused(
-    (node) => api.endsWith(node.public),
-    () => click(page, "Open it there"),
-  );
-  await page.waitForURL((url) => url.origin !== api);
-  await click(page, "Sign out");
-  await page.goBack();
-  await page.waitForURL((url) => url.origin === api);
-  assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), "");
-  await page.getByRole("heading", { name: "Sign in" }).waitFor();
-  await finish(page, "back");
 });

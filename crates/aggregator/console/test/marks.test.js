@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { alarm, click, finish, openAs } from "./browser.js";
+import { alarm, click, finish, openAs, promised } from "./browser.js";
 import { run, status, whilePaused } from "./cluster.js";
 
 /** Has the page get each such reply as `change` leaves it. */
@@ -159,20 +159,19 @@ test("a dispatch is shown as suspended while its region is disarmed", async () =
 
 test("a suspended setpoint is shown, and the dialogs that bring it back say so", async () => {
   const page = await openAs("operator");
-  const promised = () => page.locator("#consequence").textContent();
   run("setpoint", "2", "--activation", "0.9", "--for-s", "600");
   await page.locator(".tile", { hasText: /Hz; 1 by hand/ }).waitFor();
   await click(page, "Disarm region 2", "Disarm");
   await alarm(page, "MANUAL SETPOINT SUSPENDED: region 2 (+90% until").waitFor();
   assert.match(run("status"), /Region 2: setpoint of \+0.900 until .* SUSPENDED/);
   await click(page, "Arm region 2");
-  assert.match(await promised(), /^Its devices will at once carry out a setpoint of \+90%/);
+  assert.match(await promised(page), /Starts again, at once, the setpoint of \+90% in region 2/);
   await click(page, "Arm");
   await alarm(page, "MANUAL SETPOINT: region 2").waitFor();
   run("emergency-stop");
   for (const _ of [1, 2]) await page.waitForResponse("**/v1/settings");
   await click(page, "Resume");
-  assert.match(await promised(), /at once in region 2 \(a setpoint of \+90%/);
+  assert.match(await promised(page), /Starts again, at once, the setpoint of \+90% in region 2/);
   await click(page, "Cancel");
   for (const line of ["clear-setpoint 2", "resume"]) run(...line.split(" "));
   await finish(page, "setpoint");

@@ -10,11 +10,24 @@ test("a number is read as it was meant, or refused", () => {
     "+0,125": 0.125,
     ".5": 0.5,
     " 1\u00a0500,5 ": 1500.5,
-    1.125: 1.125,
+    "1.1250": 1.125,
   };
-  for (const [typed, number] of Object.entries(meant)) assert.equal(readNumber("MW", typed), number);
-  for (const typed of ["", "-", "1,500", "1.500,5", "1 5", "5-", "1e3", "0x10", "5 kW", "9".repeat(400)])
-    assert.throws(() => readNumber("MW", typed), /^Error: MW: /, typed);
+  for (const [typed, number] of Object.entries(meant)) assert.equal(readNumber("MW", typed, 6), number);
+  for (const typed of [
+    "",
+    "-",
+    "1,500",
+    "1.125",
+    "0.0000001",
+    "1.500,5",
+    "1 5",
+    "5-",
+    "1e3",
+    "0x10",
+    "5 kW",
+    "9".repeat(400),
+  ])
+    assert.throws(() => readNumber("MW", typed, 6), /^Error: MW: /, typed);
   for (const typed of ["1e3", "5.0", "1,5", "-1", ""])
     assert.throws(() => readId("Region", typed), /not an id/);
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { alarm, api, click, finish, openAs } from "./browser.js";
+import { alarm, api, click, confirm, finish, openAs, promised } from "./browser.js";
 import { run, status, whilePaused } from "./cluster.js";
 
 /** Holds the page's next such order, as a proxy might. Resolves to what passes it on and gives the reply's status. */
@@ -31,6 +31,8 @@ test("a resume that hangs at a paused aggregator doesn't lift a later stop", asy
   const page = await openAs("operator");
   run("emergency-stop");
   await alarm(page, "EMERGENCY STOP").waitFor();
+  await click(page, "Resume");
+  await promised(page);
   // The other aggregator would end the hang.
   await page.route(
     (url) => url.pathname === "/v1/resume" && url.origin !== api,
@@ -39,7 +41,7 @@ test("a resume that hangs at a paused aggregator doesn't lift a later stop", asy
   await whilePaused(
     (node) => api.endsWith(node.public),
     async () => {
-      await click(page, "Resume", "Resume");
+      await click(page, "Resume");
       run("emergency-stop");
     },
   );
@@ -53,6 +55,8 @@ test("nor does it when it goes on to the other aggregator", async () => {
   const page = await openAs("operator");
   run("emergency-stop");
   await alarm(page, "EMERGENCY STOP").waitFor();
+  await click(page, "Resume");
+  await promised(page);
   const isPassedOn = (url) => url.pathname === "/v1/resume" && url.origin !== api;
   await page.route(isPassedOn, (route) => {
     run("emergency-stop");
@@ -62,7 +66,7 @@ test("nor does it when it goes on to the other aggregator", async () => {
     (node) => api.endsWith(node.public),
     async () => {
       const answer = page.waitForResponse((it) => isPassedOn(new URL(it.url())));
-      await click(page, "Resume", "Resume");
+      await click(page, "Resume");
       assert.equal((await answer).status(), 412);
       await alarm(page, "REFUSED: Resume").waitFor();
     },
@@ -95,7 +99,7 @@ test("an arming that is held on its way doesn't undo a later disarming", async (
   const release = await held;
   run("disarm", "all");
   assert.equal(await release(), 412);
-  await alarm(page, "REFUSED: Arm region 1: an order on the same subject has been given").waitFor();
+  await alarm(page, "REFUSED: Arm region 1: an order to stop or disarm came after").waitFor();
   assert.equal(status().regions[1].armed, false);
   run("arm", "all");
   await finish(page, "held-arm");
@@ -156,23 +160,17 @@ test("a failed stop pushes no red alarm out of view", async () => {
   await finish(page, "crowded");
 });
 
-/** Confirms the open dialog, and gives the status of the order's reply. */
-async function confirm(page, verb) {
-  const reply = page.waitForResponse((it) => it.request().method() === "POST");
-  await click(page, verb);
-  return (await reply).status();
-}
-
 test("an open dialog ends no order that it has not shown", async () => {
   const page = await openAs("operator");
   run("setpoint", "6", "--activation", "0.1", "--for-s", "600");
   await click(page, "End the setpoint of region 6");
+  await promised(page);
   run("setpoint", "6", "--activation=-0.8", "--for-s", "600");
-  assert.equal(await confirm(page, "End"), 412);
+  assert.equal(await confirm(page), 412);
   assert.equal(status().regions[6].setpoint.activation, -0.8);
   await page.locator("#standing tr", { hasText: "−80%" }).waitFor();
   await click(page, "End the setpoint of region 6");
-  assert.equal(await confirm(page, "End"), 200);
+  assert.equal(await confirm(page), 200);
   await finish(page, "changed-order");
 });
 
@@ -180,8 +178,9 @@ test("an open dialog releases no order that it has not shown", async () => {
   const page = await openAs("operator");
   run("emergency-stop");
   await click(page, "Resume");
+  await promised(page);
   run("setpoint", "7", "--activation", "1", "--for-s", "600");
-  assert.equal(await confirm(page, "Resume"), 412);
+  assert.equal(await confirm(page), 412);
   assert.equal(status().emergency_stop, true);
   run("clear-setpoint", "7");
   run("resume");

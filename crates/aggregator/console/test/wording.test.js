@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { alarm, api, click, open, openAs } from "./browser.js";
+import { alarm, api, click, open, openAs, promised, propose } from "./browser.js";
 import { run, status, whilePaused } from "./cluster.js";
 
 /** Gives an order for the length of a test. */
@@ -12,14 +12,6 @@ function during(t, order, undoing) {
 }
 
 const row = (page, hasText) => page.locator("#standing tr", { hasText });
-
-/** Fills the order form in, up to its dialog. */
-async function propose(page, kind, values) {
-  await page.selectOption("#kind", kind);
-  for (const [name, value] of Object.entries(values)) await page.fill(`#fields [name=${name}]`, value);
-  await page.locator("#order-form [type=submit]").click();
-  await page.locator("#confirm").waitFor();
-}
 
 test("a disarmed region's limit is marked as suspended", async (t) => {
   const page = await openAs("operator");
@@ -42,7 +34,7 @@ test("a setpoint under a stop is said to be suspended", async (t) => {
 test("clearing a schedule is not said to replace an order", async () => {
   const page = await openAs("operator");
   await propose(page, "clear-schedule", { id: "3" });
-  assert.doesNotMatch(await page.textContent("#consequence"), /replaces/);
+  assert.doesNotMatch(await promised(page), /replaces/);
 });
 
 test("a small setpoint is shown as it was given", async (t) => {
@@ -64,11 +56,11 @@ test("a setpoint's dialogs name the dispatch that it suspends, whose row has its
   during(t, "dispatch 4 --mw=-0.0004 --for-s 600 --ramp-s 5", "clear-dispatch 4");
   await row(page, "−0.0004 MW, ramped over 5 s").waitFor();
   await propose(page, "setpoint", { id: "4", percent: "-12.5", for_s: "60" });
-  assert.match(await page.textContent("#consequence"), /suspends its dispatch of −0.0004 MW/);
+  assert.match(await promised(page), /Suspends the dispatch of -0.0004 MW/);
   await page.click("#yes");
   await row(page, /Droopregion 4.*suspended by a setpoint/).waitFor();
   await click(page, "End the setpoint of region 4");
-  assert.match(await page.textContent("#consequence"), /−12.5%.*starts its dispatch/);
+  assert.match(await promised(page), /Ends the setpoint of -12.5%.*Starts again, at once, the dispatch/);
   await page.click("#yes");
   await row(page, /^Setpoint/).waitFor({ state: "detached" });
   assert.equal(await page.textContent("#granted"), "");
@@ -80,9 +72,7 @@ test("a refused schedule has its bad lines named", async () => {
   const buffer = Buffer.from("region,product,from,mw\n2,fcr_x,2999-01-01 12:00,1\n");
   await page.getByLabel("CSV").setInputFiles({ name: "plan.csv", mimeType: "text/csv", buffer });
   await click(page, "Give order");
-  await page.getByText("What it leaves out stays sold").waitFor();
-  await click(page, "Give");
-  await alarm(page, /^REFUSED: Load the schedule.*line 2/).waitFor();
+  assert.match(await promised(page), /^REFUSED: .*line 2/);
 });
 
 test("a confirmed stop is in the banner before the status has it", async (t) => {
@@ -108,22 +98,29 @@ test("signing in gets past the page's own paused aggregator", async () => {
   );
 });
 
-test("dialogs name a schedule beside other orders, and what a stream is clamped to", async () => {
-  const [page, json] = [await openAs("operator"), status()];
-  const until = json.regions[0].window_end + 60_000;
-  const dispatch = { power_w: 2e6, until, ramp_s: 0, streamed: true, test: null, clamped_to_w: 5e5 };
-  for (const id of [1, 2]) Object.assign(json.regions[id], { dispatch, schedule: { in_force: true } });
-  json.regions[2].setpoint = { activation: 0.5, until };
-  await page.route("**/v1/status", (route) => route.fulfill({ json }));
-  await row(page, /^Setpoint/).waitFor();
-  for (const [id, words] of [
-    [1, /2(\.0+)? MW, clamped to \+?0.50* and its schedule/],
-    [2, /50%.*, then a dispatch of at most .* and its schedule/],
-  ]) {
-    await click(page, `Disarm region ${id}`);
-    assert.match(await page.textContent("#consequence"), words);
-    await page.keyboard.press("Escape");
-  }
+test("dialogs name a schedule beside other orders, and what a stream is clamped to", async (t) => {
+  const [page, hour] = [await openAs("operator"), Date.now() - (Date.now() % 3_600_000)];
+  const sale = { region: 1, product: "afrr_up", from: hour, until: hour + 7_200_000, mw: 0.005 };
+  const headers = { authorization: `Bearer ${run("token", "--role", "operator")}` };
+  t.after(() => run("schedule", "clear", "1"));
+  await page.request.post(`${api}/v1/schedule`, { headers, data: { commitments: [sale] } });
+  during(t, "stream 1 --mw 2", "clear-dispatch 1");
+  await row(page, /^Stream.*clamped to \+0.005/).waitFor();
+  await click(page, "Disarm region 1");
+  assert.match(
+    await promised(page),
+    /Suspends the stream of \+2 MW, clamped to \+0.005 MW.*Suspends the schedule/,
+  );
+  await page.keyboard.press("Escape");
+  during(t, "setpoint 1 --activation 0.5 --for-s 60", "clear-setpoint 1");
+  await click(page, "Disarm region 1");
+  assert.match(
+    await promised(page),
+    /Suspends the setpoint of \+50%.*Leaves suspended.*stream of.*the schedule/,
+  );
+  await page.keyboard.press("Escape");
+  await click(page, "End the setpoint of region 1");
+  assert.match(await promised(page), /Starts again, at once, the stream of at most \+2 MW.*the schedule/);
 });
 
 test("a token for one region is offered neither the stop nor another's buttons", async () => {
@@ -139,6 +136,7 @@ async function overStream(t, path, openDialog) {
   during(t, "stream 4 --mw 0.01", "clear-dispatch 4");
   await row(page, "Stream").waitFor();
   await openDialog(page);
+  await promised(page);
   run("stream", "4", "--mw", "0.01");
   const answer = page.waitForResponse((it) => it.url().endsWith(path));
   await page.click("#yes");
@@ -162,7 +160,7 @@ test("an arming doesn't act at once if its dialog says later", async (t) => {
   during(t, "emergency-stop", "resume");
   await alarm(page, "EMERGENCY STOP").waitFor();
   await click(page, "Arm region 5");
-  assert.match(await page.textContent("#consequence"), /when the fleet is resumed/);
+  assert.match(await promised(page), /when the fleet is resumed/);
   run("resume");
   await page.click("#yes");
   await alarm(page, "REFUSED: Arm region 5").waitFor();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use nordlicht_api::request::TOKEN_TIME;
@@ -12,6 +12,7 @@ use nordlicht_core::token::{Token, TokenError, TokenRole};
 
 use super::connection::Connection;
 use super::precedence::Precedence;
+use super::preview::Previewing;
 use super::strict::Forced;
 use super::{Api, Failure, admission};
 use crate::View;
@@ -30,6 +31,8 @@ pub struct Caller<const ROLE: usize> {
     pub precedence: Precedence,
     /// An order is carried out even if it looks like a mistake.
     pub force: bool,
+    /// An order is only previewed.
+    pub is_preview: bool,
     pub connection: Connection,
 }
 
@@ -58,10 +61,13 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
                 format!("this token is only for {}", errand.path),
             ));
         }
-        let room = match request.uri.path() {
-            _ if request.method.is_safe() => admission::READS,
-            "/v1/emergency-stop" => admission::STOPS,
-            _ => admission::ORDERS,
+        let Query(Previewing { preview: is_preview }) =
+            Query::try_from_uri(&request.uri).map_err(|_| Failure::invalid("`preview` is true or false"))?;
+        let is_stop = request.uri.path() == "/v1/emergency-stop" && !is_preview;
+        let room = match request.method.is_safe() {
+            true => admission::READS,
+            false if is_stop => admission::STOPS,
+            false => admission::ORDERS,
         };
         api.admission.admit(token.id, room).await?;
         if shows_settings(request.uri.path()) && request.method.is_safe() {
@@ -75,10 +81,12 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
         let now = api.node.now();
         let arrived = view.time_at(now).0.saturating_sub((waited + now.since(read)).as_micros() as u64);
-        let precedence = Precedence::of(&request.headers, ClusterTime(arrived))?;
+        let mut precedence = Precedence::of(&request.headers, ClusterTime(arrived))?;
+        // No preview refuses an emergency stop.
+        precedence.previewed.take_if(|_| is_stop);
         let force = request.extensions.get::<Forced>().is_some();
         let bearer = bearer.trim().to_owned();
-        Ok(Self { api: api.clone(), view, token, bearer, precedence, force, connection })
+        Ok(Self { api: api.clone(), view, token, bearer, precedence, force, is_preview, connection })
     }
 }
 
@@ -96,7 +104,7 @@ impl<const ROLE: usize> Caller<ROLE> {
 }
 
 fn shows_settings(path: &str) -> bool {
-    ["/v1/status", "/v1/settings", "/v1/schedule", "/v1/regions"].contains(&path)
+    ["/v1/status", "/v1/settings", "/v1/orders", "/v1/schedule", "/v1/regions"].contains(&path)
         || path.strip_prefix("/v1/regions/").is_some_and(|id| id.parse::<u16>().is_ok())
 }
 

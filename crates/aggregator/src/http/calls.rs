@@ -181,18 +181,19 @@ impl<const ROLE: usize> Caller<ROLE> {
         let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
         let mut coordinators = self.api.view()?.coordinators().into_iter().cycle().peekable();
         let (mut heard_of, mut strangers, mut turn) = (0, BTreeSet::new(), None);
+        let named = self.named_version(&request);
         while let Some(&coordinator) = coordinators.peek() {
             // The version is read first. If the client waits after that, any order that it gives next is newer.
             let view = self.api.view()?;
-            let seen = self.precedence.seen.unwrap_or(view.map.version.max(heard_of));
+            let seen = named.unwrap_or(view.map.version.max(heard_of));
             if !self.connection.is_open() {
                 return Err(Failure::unavailable("the client has stopped waiting"));
             }
             let reply = self.ask_one(&mut call, coordinator, &request, (&view, seen)).await;
             match reply {
-                Some(Err(Refusal::Superseded { map_version })) if self.precedence.seen.is_none() => {
+                Some(Err(Refusal::Superseded { map_version })) if named.is_none() => {
                     heard_of = heard_of.max(map_version);
-                    if let (None, Request::Order(order)) = (&turn, &request) {
+                    if let (None, Some(order)) = (&turn, request.order()) {
                         turn = timeout_at(deadline, self.api.calls.turns.take(order)).await.ok();
                     }
                 }

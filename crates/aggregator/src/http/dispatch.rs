@@ -4,28 +4,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::Path;
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
 use nordlicht_api::request::{Dispatch, Stream, Test};
-use nordlicht_core::message::admin::{Figures, LOG_FORMAT, Order, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{Order, Refusal, Request};
 use nordlicht_core::products::{Capacity, Product, Trial};
 use nordlicht_wire::RegionId;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::orders::{Outcome, PATIENCE, give, json, region, settle};
+use super::effect::SIGNED_WITHIN;
+use super::orders::{Outcome, give, json, region, settle, settle_power};
 use super::precedence::may_lack_orders;
 use super::present::Present;
+use super::preview::Previewing;
 use super::{Failure, Routes};
 use crate::View;
 
-/// The controller has signed by a new limit or a resume, and so told its reserve under it, within so many windows.
-const SIGNED_WITHIN: u64 = 2;
 const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub fn routes() -> Routes {
@@ -37,9 +36,9 @@ pub fn routes() -> Routes {
 }
 
 /// Has a region deliver power on top of its droop law, in place of any earlier dispatch. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/dispatch", request_body = Dispatch,
+#[utoipa::path(post, path = "/v1/regions/{id}/dispatch", params(Previewing), request_body = Dispatch,
     responses((status = OK, body = Granted)))]
-async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
+async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome<Granted> {
     let region = one_region(&id)?;
     let api = caller.api.clone();
     give_dispatch(caller, region, &body).await.map_err(|failure| {
@@ -53,7 +52,7 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Resu
     })
 }
 
-async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Result<Json<Granted>, Failure> {
+async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Outcome<Granted> {
     let Dispatch { mw, for_s, ramp_s } = json(body)?;
     let power_w = (mw * 1e6).round() as i64;
     let order =
@@ -85,39 +84,17 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
         let later = timeout(WINDOW_PATIENCE, later).await.ok().and_then(|view| view.ok()?.clone());
         checked = check(&later.ok_or_else(|| unknown(region))?).await?;
     }
-    let checked = checked.flatten();
-    let runs_out_in_s =
-        checked.as_ref().ok().and_then(|(_, capacity)| runs_out_in_s(capacity, power_w, for_s));
-    let order = checked.map(|(free_w, capacity)| {
-        let earlier = view.map.settings.regions[usize::from(region)].dispatch;
-        // An earlier order that has yet to show here is most likely a stream's.
-        let committed = view.committed(region);
-        order(free_w, earlier.map_or(capacity.for_stream(&committed), |it| it.room(&capacity, &committed)))
-    });
-    let Json(done) = settle(&caller, id, order).await?;
-    granted(&caller, (done, false), power_w, Figures { power_w: Some(power_w), runs_out_in_s }).await
-}
-
-/// The reserve changes, so the coordinators keep the first figures for an order that may be retried. That follows the
-/// order, which is not to wait for them.
-async fn granted(
-    caller: &Operator,
-    (Done { map_version }, is_streamed): (Done, bool),
-    asked_w: i64,
-    mut figures: Figures,
-) -> Result<Json<Granted>, Failure> {
-    if caller.precedence.key.is_some() && log_format(&*caller.api.view()?) != Some(4) {
-        let (id, request) =
-            (caller.id_for(&map_version.to_le_bytes()), Request::Tell { figures, is_streamed });
-        let Ok(Ok(Reply::Told(first))) = caller.ask_coordinators_as(id, request, PATIENCE).await else {
-            return Err(Failure::unavailable(
-                "the order has been carried out, but its answer could not be saved; repeat it with the same key",
-            ));
-        };
-        figures = first;
-    }
-    let Figures { power_w, runs_out_in_s } = figures;
-    Ok(Json(Granted { map_version, power_w, clamped: power_w.map(|watts| watts != asked_w), runs_out_in_s }))
+    let (order, objection) = match checked.flatten() {
+        Ok((free_w, capacity)) => {
+            let earlier = view.map.settings.regions[usize::from(region)].dispatch;
+            // An earlier order that has yet to show here is most likely a stream's.
+            let committed = view.committed(region);
+            let room = earlier.map_or(capacity.for_stream(&committed), |it| it.room(&capacity, &committed));
+            (order(free_w, room), None)
+        }
+        Err(refusal) => (order(0, Default::default()), Some(refusal)),
+    };
+    settle_power(&caller, id, order, objection, None).await
 }
 
 /// Takes one setpoint of a stream, in place of the one before it or of a dispatch. Operator.
@@ -126,39 +103,17 @@ async fn granted(
 /// disarmed, stopped or under a manual setpoint it is refused, and still ends the one before it.
 ///
 /// It needs `If-Match` or `Given-At`. The answer is 412 if the region's power was ordered since.
-#[utoipa::path(post, path = "/v1/regions/{id}/stream", request_body = Stream,
+#[utoipa::path(post, path = "/v1/regions/{id}/stream", params(Previewing), request_body = Stream,
     responses((status = OK, body = Granted)))]
-async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
+async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome<Granted> {
     let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
-    let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
-    let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
-    // In an upgrade, until the coordinators look for obstacles themselves.
-    if log_format(&caller.view) == Some(4) && asked_w != 0 {
-        caller.see(|view| caller.is_current(view)).await;
-        if let Some(cause) = obstacle(&caller, &*api.view()?, region)? {
-            let id = caller.id_of(&Request::Order(order(0)));
-            settle(&caller, id, Ok(order(0))).await.map(drop)?;
-            return Err(Failure::from(cause).if_refused("The setpoint before this one has ended"));
-        }
-    }
-    // The order doesn't wait for the reserve, which only the reply needs.
-    let (ids, view) = ([region], api.view()?);
-    let (done, present) =
-        tokio::join!(settle(&caller, id, Ok(order(asked_w))), Present::of(&api, &view, Scope::Regions, &ids));
-    // A reserve from before a resume, a controller's return or a new limit says nothing of what is given now.
-    let view = api.view()?;
-    let is_telling = |it: &Capacity| {
-        it.reserve != Default::default() && view.current > view.reserve_since.plus(SIGNED_WITHIN)
-            || asked_w == 0
-    };
-    let capacity = present.ok().and_then(|present| capacity(&present, region)).filter(is_telling);
-    let power_w = capacity.map(|it| it.for_stream(&view.committed(region)).clamp(asked_w));
-    let runs_out_in_s = capacity.zip(power_w).and_then(|(it, watts)| runs_out_in_s(&it, watts, hold_s));
-    granted(&caller, (done?.0, true), asked_w, Figures { power_w, runs_out_in_s }).await
+    let order = Order::Stream { region, power_w: (mw * 1e6).round() as i64, hold_s };
+    settle_power(&caller, caller.id_of(&Request::Order(order.clone())), order, None, None).await
 }
 
 /// Has a region answer a test's frequency, in place of its droop and any dispatch. `nordlicht prequalify` does this. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/test", request_body = Test, responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/regions/{id}/test", params(Previewing), request_body = Test,
+    responses((status = OK, body = Done)))]
 async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     let (region, Test { product, mw, period_s, hold_s }) = (one_region(&id)?, json(&body)?);
     caller.see(|view| caller.is_current(view)).await;
@@ -167,17 +122,18 @@ async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome 
     let id = caller.id_of(&Request::Order(order.clone()));
     let present = Present::of(&caller.api, &view, Scope::Regions, &[region]).await?.known()?;
     if let Some(cause) = obstacle(&caller, &view, region)? {
-        return settle(&caller, id, Err(cause)).await;
+        return settle(&caller, id, order, Some(cause)).await;
     }
     let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
     let ways = [(Product::FcrDDown, capacity_w), (Product::FcrDUp, capacity_w.saturating_neg())];
     let mut needed = ways.into_iter().filter(|(other, _)| *other != product);
     let checked = needed.try_for_each(|(_, watts)| free_w(&view, region, &capacity, watts, 0).map(drop));
-    settle(&caller, id, checked.map(|()| order)).await
+    settle(&caller, id, order, checked.err()).await
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/dispatch/clear", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/regions/{id}/dispatch/clear", params(Previewing),
+    responses((status = OK, body = Done)))]
 async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::ClearDispatch { region: region(&id)? }).await
 }
@@ -192,12 +148,6 @@ fn obstacle(caller: &Operator, view: &View, id: RegionId) -> Result<Option<Refus
         Some(_) if !caller.is_current(view) => Err(may_lack_orders()),
         cause => Ok(cause.map(Refusal::Conflict)),
     }
-}
-
-/// The latest that any coordinator reports. Those of 0.5.0 report none.
-fn log_format(view: &View) -> Option<u32> {
-    let reports = view.coordinators().into_iter().filter_map(|node| view.report(node));
-    reports.map(|it| it.gauges.get(LOG_FORMAT).map_or(4, |format| *format as u32).max(4)).max()
 }
 
 fn capacity(present: &Present, region: RegionId) -> Option<Capacity> {
@@ -224,10 +174,6 @@ fn free_w(view: &View, id: RegionId, capacity: &Capacity, power_w: i64, for_s: u
         ),
         _ => return Ok(tightest.map_or(reserve_w, |(free_w, _)| free_w)),
     }))
-}
-
-fn runs_out_in_s(capacity: &Capacity, power_w: i64, for_s: u32) -> Option<u32> {
-    Some((60.0 * capacity.endurance_min(power_w)) as u32).filter(|lasts_s| *lasts_s < for_s)
 }
 
 fn unknown(region: RegionId) -> Failure {

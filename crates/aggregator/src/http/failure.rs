@@ -33,6 +33,10 @@ impl Failure {
         self.status.is_client_error()
     }
 
+    pub fn is_invalid(&self) -> bool {
+        self.status == StatusCode::BAD_REQUEST
+    }
+
     /// Adds a sentence to a refusal.
     pub fn if_refused(mut self, sentence: &str) -> Self {
         if self.is_refusal() {
@@ -75,7 +79,7 @@ impl From<Refusal> for Failure {
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
             Refusal::Invalid(_) | Refusal::BadRows { .. } => StatusCode::BAD_REQUEST,
             Refusal::Conflict(_) | Refusal::NeedsForce(_) => StatusCode::CONFLICT,
-            Refusal::Superseded { .. } | Refusal::Overtaken | Refusal::Outdated => {
+            Refusal::Superseded { .. } | Refusal::Overtaken | Refusal::Outdated | Refusal::Changed => {
                 StatusCode::PRECONDITION_FAILED
             }
             Refusal::Unavailable | Refusal::Unheard(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -9,6 +9,7 @@ mod connection;
 mod console;
 mod devices;
 mod dispatch;
+mod effect;
 mod enrol;
 mod failure;
 mod lanes;
@@ -21,6 +22,7 @@ mod peers;
 mod plausible;
 mod precedence;
 mod present;
+mod preview;
 mod readings;
 mod roster;
 mod schedule;
@@ -43,8 +45,8 @@ use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
 use lanes::Lane;
-use nordlicht_api::reply::POSTCARD;
-use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT, MAP_VERSION};
+use nordlicht_api::reply::{POSTCARD, Preview};
+use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT, IF_UNCHANGED, MAP_VERSION};
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
@@ -54,6 +56,7 @@ use tokio::time::timeout;
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, Paths};
+use utoipa::{PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::View;
@@ -178,6 +181,7 @@ fn router(api: Arc<Api>) -> Router {
         devices::routes,
         readings::routes,
         orders::routes,
+        preview::routes,
         audit::routes,
         dispatch::routes,
         schedule::routes,
@@ -186,6 +190,7 @@ fn router(api: Arc<Api>) -> Router {
     ];
     let routes = parts.into_iter().fold(Routes::with_openapi(document), |all, part| all.merge(part()));
     let (router, mut document) = routes.split_for_parts();
+    document.components.get_or_insert_default().schemas.insert(Preview::name().into(), Preview::schema());
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
@@ -194,8 +199,8 @@ fn router(api: Arc<Api>) -> Router {
     let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
     let document = Bytes::from(serde_json::to_vec(&document).expect("the document encodes"));
     // One aggregator's console calls the others. No browser sends a token unasked, so any origin may try.
-    let [key, given] = ["idempotency-key", GIVEN_AT].map(HeaderName::from_static);
-    let headers = [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given];
+    let [key, given, unchanged] = ["idempotency-key", GIVEN_AT, IF_UNCHANGED].map(HeaderName::from_static);
+    let headers = [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given, unchanged];
     let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
     let origins = origins.expose_headers([header::ETAG, HeaderName::from_static(CLUSTER_TIME)]);
     router

@@ -4,25 +4,46 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Path;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use nordlicht_api::reply::Done;
+use nordlicht_api::reply::{Done, Granted, Preview};
 use nordlicht_api::request::{Batches, DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
-use nordlicht_core::message::admin::{Order, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{Figures, Order, Refusal, Reply, Request};
 use nordlicht_core::{NodeId, settings};
 use nordlicht_runtime::NodeSpec;
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use utoipa_axum::routes;
 
 use super::auth::{Admin, Caller, Operator};
 use super::calls::unexpected;
+use super::effect::{self, Effect, Heard};
+use super::precedence::has_format_6;
+use super::preview::{self, Previewing};
 use super::{Failure, Routes, plausible};
 use crate::query::access::{Spread, TRUST};
+use crate::query::in_force::percent;
 
 pub const PATIENCE: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);
 
-pub type Outcome = Result<Json<Done>, Failure>;
+pub type Outcome<T = Done> = Result<Answer<T>, Failure>;
+
+/// The reply to an order that was not refused.
+pub enum Answer<T> {
+    Given(T),
+    Preview(Preview),
+}
+
+impl<T: Serialize> IntoResponse for Answer<T> {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Given(reply) => Json(reply).into_response(),
+            Self::Preview(preview) => Json(preview).into_response(),
+        }
+    }
+}
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -45,31 +66,96 @@ pub fn routes() -> Routes {
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     let id = caller.id_of(&Request::Order(order.clone()));
     let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };
-    settle(&caller, id, checked.map(|()| order)).await
+    settle(&caller, id, order, checked.err()).await
 }
 
-/// `id` must follow from what the client has sent alone, and `checked` is what this aggregator makes of that now.
+/// Has the coordinators carry an order out or refuse it, unless only a preview is asked for.
+///
+/// `id` must follow from what the client has sent alone. `objection` is why this aggregator would refuse the order now.
 pub async fn settle<const ROLE: usize>(
     caller: &Caller<ROLE>,
     id: u64,
-    checked: Result<Order, Refusal>,
+    order: Order,
+    objection: Option<Refusal>,
 ) -> Outcome {
-    let checked = match checked {
-        Ok(order) => caller.says_what_it_follows(&order).await?.map(|()| order),
-        refusal => refusal,
+    if caller.is_preview {
+        return Ok(Answer::Preview(preview::of(caller, order, objection).await?));
+    }
+    let objection = match objection {
+        None => caller.says_what_it_follows(&order).await?.err(),
+        objection => objection,
     };
-    let request = match checked {
-        Ok(order) => Request::Order(order),
-        // It may be a retry of an order that was in order then.
-        Err(refusal) if caller.precedence.key.is_some() => Request::Object(refusal),
-        Err(refusal) => return Err(refusal.into()),
+    let request = match (objection, caller.precedence.previewed) {
+        (None, Some(previewed)) if has_format_6(&caller.view) => Request::Confirm { order, previewed },
+        (None, _) => Request::Order(order),
+        (Some(refusal), _) if caller.precedence.key.is_none() => return Err(refusal.into()),
+        // The request may be a retry, and must then get the answer that the first one got.
+        (Some(refusal), _) if has_format_6(&caller.view) => Request::ObjectTo { order, refusal },
+        (Some(refusal), _) => Request::Object(refusal),
     };
     match caller.ask_coordinators_as(id, request, PATIENCE).await?? {
         Reply::Done { map_version } => {
             caller.see(|view| view.map.version >= map_version).await;
-            Ok(Json(Done { map_version }))
+            Ok(Answer::Given(Done { map_version }))
         }
         other => Err(unexpected(&other)),
+    }
+}
+
+/// [`settle`], for an order of power. The reply says what the order comes to.
+pub async fn settle_power(
+    caller: &Operator,
+    id: u64,
+    order: Order,
+    objection: Option<Refusal>,
+    rounding: Option<String>,
+) -> Outcome<Granted> {
+    // The order doesn't wait for the reserve, which only the reply needs.
+    let before = caller.api.view()?;
+    let (answer, heard) =
+        tokio::join!(settle(caller, id, order.clone(), objection), Heard::ask(&caller.api, &before, &order));
+    let map_version = match answer? {
+        Answer::Given(Done { map_version }) => map_version,
+        Answer::Preview(mut preview) => {
+            preview.warnings.extend(rounding);
+            return Ok(Answer::Preview(preview));
+        }
+    };
+    let mut effect = Effect::of(&order, &*caller.api.view()?, &heard);
+    effect.warnings.extend(effect::of_running_stream(&order, &before).into_iter().chain(rounding));
+    let Effect { figures: Figures { power_w, runs_out_in_s }, warnings } =
+        first_effect(caller, map_version, effect, order.is_streamed()).await?;
+    let clamped = match order {
+        Order::Dispatch { power_w: asked_w, .. } | Order::Stream { power_w: asked_w, .. } => {
+            power_w.map(|watts| watts != asked_w)
+        }
+        _ => None,
+    };
+    Ok(Answer::Given(Granted { map_version, power_w, clamped, runs_out_in_s, warnings }))
+}
+
+/// The reserve changes, so the coordinators keep the first effect that was told of an order that may be retried. That
+/// follows the order, which is not to wait for it.
+async fn first_effect(
+    caller: &Operator,
+    map_version: u64,
+    effect: Effect,
+    is_streamed: bool,
+) -> Result<Effect, Failure> {
+    if caller.precedence.key.is_none() {
+        return Ok(effect);
+    }
+    let Effect { figures, warnings } = effect;
+    let request = match has_format_6(&caller.view) {
+        true => Request::Warn { figures, warnings: warnings.clone(), is_streamed },
+        false => Request::Tell { figures, is_streamed },
+    };
+    match caller.ask_coordinators_as(caller.id_for(&map_version.to_le_bytes()), request, PATIENCE).await {
+        Ok(Ok(Reply::Warned(figures, warnings))) => Ok(Effect { figures, warnings }),
+        Ok(Ok(Reply::Told(figures))) => Ok(Effect { figures, warnings }),
+        _ => Err(Failure::unavailable(
+            "the order has been carried out, but its answer could not be saved; repeat it with the same key",
+        )),
     }
 }
 
@@ -88,37 +174,44 @@ fn node(id: &str) -> Result<NodeId, Failure> {
 }
 
 /// Lets a region's devices follow commands. `id` may be `all`. It needs `If-Match` or `Given-At`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/arm", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/regions/{id}/arm", params(Previewing),
+    responses((status = OK, body = Done)))]
 async fn arm(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::Arm { region: region(&id)?, armed: true }).await
 }
 
 /// Returns a region's devices to their own schedules. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/disarm", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/regions/{id}/disarm", params(Previewing),
+    responses((status = OK, body = Done)))]
 async fn disarm(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::Arm { region: region(&id)?, armed: false }).await
 }
 
 /// Replaces the droop law with a fixed activation, until it expires. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/setpoint", request_body = Setpoint,
-    responses((status = OK, body = Done)))]
-async fn setpoint(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+#[utoipa::path(post, path = "/v1/regions/{id}/setpoint", params(Previewing), request_body = Setpoint,
+    responses((status = OK, body = Granted)))]
+async fn setpoint(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome<Granted> {
     let Setpoint { activation, for_s } = json(&body)?;
     if !(-1.0..=1.0).contains(&activation) {
         return Err(Failure::invalid(format!("`activation` is {activation}; it must be from -1 to 1")));
     }
-    let activation = (activation * f64::from(FULL_ACTIVATION)).round() as i16;
-    give(caller, Order::Manual { region: region(&id)?, activation, for_s }).await
+    let thousandths = activation * f64::from(FULL_ACTIVATION);
+    let activation = thousandths.round() as i16;
+    let rounding = ((thousandths - f64::from(activation)).abs() > 1e-6)
+        .then(|| format!("ROUNDED to {}, since a setpoint has steps of 0.1%.", percent(activation)));
+    let order = Order::Manual { region: region(&id)?, activation, for_s };
+    settle_power(&caller, caller.id_of(&Request::Order(order.clone())), order, None, rounding).await
 }
 
 /// Ends a manual setpoint early. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/setpoint/clear", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/regions/{id}/setpoint/clear", params(Previewing),
+    responses((status = OK, body = Done)))]
 async fn clear_setpoint(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::ClearManual { region: region(&id)? }).await
 }
 
 /// Changes the control law. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/droop", request_body = Droop,
+#[utoipa::path(post, path = "/v1/regions/{id}/droop", params(Previewing), request_body = Droop,
     responses((status = OK, body = Done)))]
 async fn droop(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     let Droop { deadband_mhz, full_mhz } = json(&body)?;
@@ -128,33 +221,34 @@ async fn droop(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome
 
 /// Lets a region's devices send their readings once a second, or ends that. Its windows then come 0.8 s later. `id` may
 /// be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/batches", request_body = Batches,
+#[utoipa::path(post, path = "/v1/regions/{id}/batches", params(Previewing), request_body = Batches,
     responses((status = OK, body = Done)))]
 async fn batches(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     give(caller, Order::Batches { region: region(&id)?, on: json::<Batches>(&body)?.on }).await
 }
 
 /// Has every region behave as disarmed, until `/v1/resume`. Operator.
-#[utoipa::path(post, path = "/v1/emergency-stop", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/emergency-stop", params(Previewing),
+    responses((status = OK, body = Done)))]
 async fn emergency_stop(caller: Operator) -> Outcome {
     give(caller, Order::EmergencyStop { stop: true }).await
 }
 
 /// Lifts the emergency stop. Regions that were disarmed stay so. It needs `If-Match` or `Given-At`. Operator.
-#[utoipa::path(post, path = "/v1/resume", responses((status = OK, body = Done)))]
+#[utoipa::path(post, path = "/v1/resume", params(Previewing), responses((status = OK, body = Done)))]
 async fn resume(caller: Operator) -> Outcome {
     give(caller, Order::EmergencyStop { stop: false }).await
 }
 
 /// Sets one feeder's load limit. Operator.
-#[utoipa::path(post, path = "/v1/feeders/{id}/limit", request_body = FeederLimit,
+#[utoipa::path(post, path = "/v1/feeders/{id}/limit", params(Previewing), request_body = FeederLimit,
     responses((status = OK, body = Done)))]
 async fn feeder_limit(caller: Operator, Path(id): Path<u16>, body: Bytes) -> Outcome {
     give(caller, Order::FeederLimit { feeder: id, limit_w: json::<FeederLimit>(&body)?.limit_w }).await
 }
 
 /// Sets the load limit of feeders that have none of their own. Operator.
-#[utoipa::path(post, path = "/v1/default-limit", request_body = DefaultLimit,
+#[utoipa::path(post, path = "/v1/default-limit", params(Previewing), request_body = DefaultLimit,
     responses((status = OK, body = Done)))]
 async fn default_limit(caller: Operator, body: Bytes) -> Outcome {
     give(caller, Order::DefaultLimit { w_per_device: json::<DefaultLimit>(&body)?.w_per_device }).await

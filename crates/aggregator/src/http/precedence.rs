@@ -1,9 +1,9 @@
 //! The headers that give an order its place among the others. The coordinators judge it by them.
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use nordlicht_api::request::GIVEN_AT;
+use nordlicht_api::request::{GIVEN_AT, IF_UNCHANGED};
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::admin::{Date, Order, Refusal};
+use nordlicht_core::message::admin::{Date, LOG_FORMAT, Order, Refusal, Request};
 
 use super::Failure;
 use super::auth::Caller;
@@ -16,6 +16,8 @@ pub struct Precedence {
     pub seen: Option<u64>,
     /// Or since this time.
     given: Option<ClusterTime>,
+    /// An order is refused if one of its regions has had any other since this map version.
+    pub previewed: Option<u64>,
     /// When the request reached this machine.
     pub arrived: ClusterTime,
 }
@@ -29,6 +31,7 @@ impl Precedence {
             key: key.filter(|key| !is_blank(key)),
             seen: headers.get(header::IF_MATCH).map(map_version).transpose()?,
             given: headers.get(GIVEN_AT).map(time).transpose()?,
+            previewed: headers.get(IF_UNCHANGED).map(map_version).transpose()?,
             arrived,
         })
     }
@@ -45,18 +48,20 @@ impl Precedence {
 impl<const ROLE: usize> Caller<ROLE> {
     /// Refuses an order that could undo any other at all. The inner refusal yields to an earlier outcome.
     pub async fn says_what_it_follows(&self, order: &Order) -> Result<Result<(), Refusal>, Failure> {
-        let Precedence { seen, given, .. } = self.precedence;
+        let Precedence { seen, given, previewed, .. } = self.precedence;
+        // A stream's setpoints don't outdate each other's previews.
+        let has_version = seen.is_some() || previewed.is_some() && !order.is_streamed();
         if order.halts() {
             return Ok(Ok(()));
         }
         // Only its sender knows when it was decided: it may have waited in a proxy, or be the retry of a request that
         // never arrived.
-        if seen.is_none() && given.is_none() && (order.lifts() || order.is_streamed()) {
+        if !has_version && given.is_none() && (order.lifts() || order.is_streamed()) {
             let advice = "this order must say what it lifts or replaces: send `If-Match` with the `map_version` of \
                           the reply that you decided on, or `Given-At` with the `Cluster-Time` of that reply";
             return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, advice));
         }
-        if seen.is_none() && given.is_some() && self.api.view()?.is_tentative {
+        if !has_version && given.is_some() && self.api.view()?.is_tentative {
             return Err(Failure::unavailable(
                 "cluster time is tentative until devices are heard, so `Given-At` can't tell this order from one of \
                  before the blackout; send `If-Match` too, or try again later",
@@ -75,10 +80,33 @@ impl<const ROLE: usize> Caller<ROLE> {
         }
     }
 
+    /// The map version that the sender has named for a request's [`Precedence::seen`], if any.
+    ///
+    /// Before format 6 no order can be confirmed, and the version of its preview stands in here. That is left out
+    /// where a stream's next setpoint would refuse the order.
+    pub fn named_version(&self, request: &Request) -> Option<u64> {
+        let (Precedence { seen, previewed, .. }, view) = (&self.precedence, &self.view);
+        let Request::Order(order) = request else { return *seen };
+        let yields_to_stream = |region| {
+            view.map.settings.is_streaming(region, view.time)
+                && order.is_superseded_by(&Order::Stream { region, power_w: 0, hold_s: 1 })
+        };
+        seen.or(previewed.filter(|_| !(0..view.region_count()).any(yields_to_stream)))
+    }
+
     /// Whether the view has every order that had succeeded when the request arrived.
     pub fn is_current(&self, view: &View) -> bool {
         view.copies.current_at >= self.precedence.arrived
     }
+}
+
+/// Whether the coordinators take the requests of format 6. That is the usual case, so it holds while none has reported.
+pub fn has_format_6(view: &View) -> bool {
+    let reports = view.coordinators().into_iter().filter_map(|node| view.report(node));
+    reports
+        .map(|it| it.gauges.get(LOG_FORMAT).map_or(0, |format| *format as u32))
+        .max()
+        .is_none_or(|it| it >= 6)
 }
 
 pub fn may_lack_orders() -> Failure {
@@ -87,7 +115,8 @@ pub fn may_lack_orders() -> Failure {
 
 fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
     let version = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
-    version.ok_or_else(|| Failure::invalid("`If-Match` takes a `map_version`, such as \"41\""))
+    version
+        .ok_or_else(|| Failure::invalid("`If-Match` and `If-Unchanged` take a `map_version`, such as \"41\""))
 }
 
 fn time(ms: &HeaderValue) -> Result<ClusterTime, Failure> {

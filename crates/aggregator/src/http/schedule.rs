@@ -24,6 +24,7 @@ use super::auth::{Caller, Operator, Viewer};
 use super::orders::{Outcome, give, json, region, settle};
 use super::plausible::UNKNOWN_W_PER_DEVICE;
 use super::present::Present;
+use super::preview::Previewing;
 use super::sight::Sight;
 use super::{Failure, Lane, Routes, query};
 use crate::View;
@@ -67,7 +68,7 @@ struct Zone {
 /// Commits megawatts, all or nothing. Each commitment replaces what its region had of its product in its time. Operator.
 ///
 /// A CSV has the same fields as columns, with times as a spreadsheet writes them.
-#[utoipa::path(post, path = "/v1/schedule", params(Zone),
+#[utoipa::path(post, path = "/v1/schedule", params(Zone, Previewing),
     request_body(content((Commitments = "application/json"), (String = "text/csv"))),
     responses((status = OK, body = Done)))]
 async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body: Body) -> Outcome {
@@ -79,15 +80,15 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
     let view = caller.view.clone();
     let (bookings, unread) = Lane::Queries.run(move || read(&view, &body, zone.as_deref())).await?;
     let order = Order::Schedule { bookings: bookings.clone() };
-    let id = caller.id_of(&Request::Order(order));
+    let id = caller.id_of(&Request::Order(order.clone()));
     let unread = match unread {
         Ok(unread) => unread,
         // Time or an enrolment may mend it, so the refusal must be remembered.
         Err(faults) => {
             let refusal = Refusal::Invalid("this request was refused for its rows; give it a new key".into());
-            return settle(&caller, id, Err(refusal))
+            return settle(&caller, id, order, Some(refusal))
                 .await
-                .map_err(|it| if it.is_refusal() { faults } else { it });
+                .map_err(|it| if it.is_invalid() { faults } else { it });
         }
     };
     let doubt = match caller.force {
@@ -98,12 +99,11 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
             doubts.into_iter().flatten().reduce(|one, other| format!("{one}; and {other}"))
         }
     };
-    let order = Order::Schedule { bookings };
-    settle(&caller, id, doubt.map_or(Ok(order), |doubt| Err(Refusal::NeedsForce(doubt)))).await
+    settle(&caller, id, order, doubt.map(Refusal::NeedsForce)).await
 }
 
 /// Takes quarters of an hour out of a schedule, so that the region follows its own droop in them. `id` may be `all`. Operator.
-#[utoipa::path(post, path = "/v1/regions/{id}/schedule/clear", request_body = ClearSchedule,
+#[utoipa::path(post, path = "/v1/regions/{id}/schedule/clear", params(Previewing), request_body = ClearSchedule,
     responses((status = OK, body = Done)))]
 async fn clear_schedule(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     let ClearSchedule { from, until } = if body.is_empty() { ClearSchedule::default() } else { json(&body)? };

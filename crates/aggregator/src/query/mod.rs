@@ -2,6 +2,8 @@
 
 pub(crate) mod access;
 pub(crate) mod asking;
+pub(crate) mod consequences;
+pub(crate) mod in_force;
 mod key_change;
 pub(crate) mod marks;
 mod products;

@@ -80,7 +80,7 @@ impl View {
         all
     }
 
-    fn lease(&self, region: RegionId) -> Option<&HeldLease> {
+    pub(crate) fn lease(&self, region: RegionId) -> Option<&HeldLease> {
         let leases = self.overviews().flat_map(|(_, overview)| &overview.leases);
         leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch.0)
     }

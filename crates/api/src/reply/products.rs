@@ -64,15 +64,18 @@ pub struct Energy {
     pub endurance_down_min: f64,
 }
 
-/// A dispatch or a stream's setpoint has been agreed by the coordinators.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// A setpoint, a dispatch or a stream's setpoint has been agreed by the coordinators.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Granted {
     /// Every cluster map from this version on has it.
     pub map_version: u64,
-    /// What the region is asked for, at its present reserve. Null if that is unknown.
+    /// What the region is asked for, at its present reserve. Null if that is unknown, and for a manual setpoint.
     pub power_w: Option<i64>,
     /// Whether that is less than was ordered.
     pub clamped: Option<bool>,
     /// Set if the energy would not last until the order ends.
     pub runs_out_in_s: Option<u32>,
+    /// For people to read: why the order does less than was asked, or may.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }

@@ -13,7 +13,7 @@ use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
 use super::unsaved_stop::{Stop, UnsavedStop};
-use crate::state::{Command, Format, State, judge_drain, judge_removal};
+use crate::state::{Command, Format, Signed, State, judge_drain, judge_removal};
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
@@ -117,7 +117,7 @@ impl Requests {
             return None;
         }
         self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
-        let order = if let Request::Order(order) = &request { Some(order.clone()) } else { None };
+        let order = request.order().cloned();
         let state = context.as_ref().map(|context| context.state);
         let step = context.ok_or(Refusal::Unavailable).and_then(|context| {
             let token = self.authorise(id, &token, &request, &context)?;
@@ -171,7 +171,7 @@ impl Requests {
             .and_then(|token| token.valid_at(context.token_time).map(|()| token))
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
-        if let Request::Order(order) = request {
+        if let Some(order) = request.order() {
             let mut regions = order.regions(&cluster.roster).into_iter();
             regions
                 .try_for_each(|it| token.require_region(it))
@@ -191,6 +191,21 @@ impl Requests {
     ) -> Result<Step, Refusal> {
         let Context { state, time: at, .. } = context;
         let cluster = state.cluster.as_ref().ok_or(Refusal::Unavailable)?;
+        let is_of_format_6 =
+            matches!(request, Request::Confirm { .. } | Request::ObjectTo { .. } | Request::Warn { .. });
+        if is_of_format_6 && state.format < Format::V6 {
+            return Err(Refusal::Unavailable);
+        }
+        let request = match request {
+            // No preview holds up an emergency stop. Orders that steer nothing have none.
+            Request::Confirm { order, .. }
+                if order == (Order::EmergencyStop { stop: true }) || !order.steers() =>
+            {
+                Request::Order(order)
+            }
+            request => request,
+        };
+        let signed = |order| Signed { id, token: token.id, who: token.name.clone(), order, precondition };
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         if is_stop && state.voids(&Order::EmergencyStop { stop: true }, &token.name, &precondition).is_none()
         {
@@ -227,16 +242,14 @@ impl Requests {
             }
             _ if self.waiting.len() >= MAX_WAITING * if is_stop { 2 } else { 1 } => Err(Refusal::Unavailable),
             _ if state.outcome(id).is_some() => Ok(Step::Wait),
-            Request::Order(order) if is_redating && precondition.given.is_some() && !order.halts() => {
+            _ if is_redating && precondition.given.is_some() && request.order().is_some_and(|it| !it.halts()) => {
                 Err(Refusal::Unavailable)
             }
-            Request::Order(order)
-                if unlogged_refusal(state, &order, &token.name, &precondition).is_some() =>
-            {
+            _ if request.order().and_then(|it| unlogged_refusal(state, it, &token.name, &precondition)).is_some() => {
                 Ok(Step::Wait)
             }
             // The stop must enter the log first, so that the resume's date is held against it.
-            Request::Order(Order::EmergencyStop { stop: false }) if context.unsaved_stop.is_waiting() => {
+            _ if request.order() == Some(&Order::EmergencyStop { stop: false }) && context.unsaved_stop.is_waiting() => {
                 Err(Refusal::Unavailable)
             }
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
@@ -262,6 +275,13 @@ impl Requests {
             }
             Request::Tell { figures, .. } if state.format < Format::V5 => Ok(Step::Answer(Reply::Told(figures))),
             Request::Tell { figures, is_streamed } => Ok(Step::Propose(Command::Tell { id, figures, is_streamed })),
+            Request::Warn { figures, warnings, is_streamed } => {
+                Ok(Step::Propose(Command::Warn { id, figures, warnings, is_streamed }))
+            }
+            Request::Confirm { order, previewed } => {
+                Ok(Step::Propose(Command::Confirm { at, signed: signed(order), previewed }))
+            }
+            Request::ObjectTo { order, refusal } => Ok(Step::Propose(Command::Object { signed: signed(order), refusal })),
             Request::Object(refusal) => Ok(Step::Propose(Command::Refuse { id, refusal })),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))

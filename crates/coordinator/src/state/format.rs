@@ -10,6 +10,7 @@ use nordlicht_core::{ClusterTime, catalogue};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
+use super::changes::Changes;
 use super::dates::Dates;
 use super::{Folders, Outcomes, State};
 
@@ -58,6 +59,8 @@ pub struct Additions {
     /// Since format 6.
     #[serde(skip_serializing_if = "Folders::is_unused")]
     pub(super) folders: Folders,
+    #[serde(skip_serializing_if = "Changes::is_empty")]
+    pub(super) changes: Changes,
 }
 
 impl State {

@@ -1,5 +1,6 @@
 //! What the coordinators agree on through Raft, and the commands that change it.
 
+mod changes;
 mod dates;
 mod enrolment;
 mod epochs;
@@ -173,6 +174,24 @@ pub enum Command {
     Recount(Arc<Recount>),
     /// Since format 6.
     Folders(FolderChanges),
+    /// An order that is refused if its regions have had another since map version `previewed`. Since format 6.
+    Confirm {
+        at: ClusterTime,
+        signed: Signed,
+        previewed: u64,
+    },
+    /// Refuses an order: for being late if it is, and else for an aggregator's objection. Since format 6.
+    Object {
+        signed: Signed,
+        refusal: Refusal,
+    },
+    /// Like [`Self::Tell`], with warnings. Since format 6.
+    Warn {
+        id: u64,
+        figures: Figures,
+        warnings: Vec<String>,
+        is_streamed: bool,
+    },
 }
 
 impl Command {
@@ -212,12 +231,12 @@ impl Command {
 
 /// An order, and who gave it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Signed {
-    id: u64,
-    token: u64,
-    who: String,
-    order: Order,
-    precondition: Precondition,
+pub struct Signed {
+    pub id: u64,
+    pub token: u64,
+    pub who: String,
+    pub order: Order,
+    pub precondition: Precondition,
 }
 
 /// What a new cluster starts with.
@@ -352,10 +371,24 @@ impl State {
             | Command::ForcedRemoval { id, .. }
             | Command::Refuse { id, .. }
             | Command::Tell { id, .. }
+            | Command::Warn { id, .. }
+            | Command::Confirm { signed: Signed { id, .. }, .. }
+            | Command::Object { signed: Signed { id, .. }, .. }
                 if self.outcome(id).is_some() => {}
-            Command::Tell { id, figures, is_streamed } => {
-                let told = &mut self.additions.told[usize::from(is_streamed)];
-                push_bounded(told, (id, Arc::new(Ok(Reply::Told(figures)))), OUTCOMES_KEPT);
+            Command::Tell { id, figures, is_streamed } => self.tell(id, Reply::Told(figures), is_streamed),
+            Command::Warn { id, figures, ref warnings, is_streamed } => {
+                self.tell(id, Reply::Warned(figures, warnings.clone()), is_streamed)
+            }
+            Command::Confirm { ref signed, previewed, .. }
+                if self.has_changed_since(previewed, &signed.order) =>
+            {
+                self.remember(signed.id, Err(Refusal::Changed))
+            }
+            Command::Confirm { at, ref signed, .. } => self.carry_out(index, at, signed.clone(), false),
+            Command::Object { ref signed, ref refusal } => {
+                if !self.refuse_if_late(signed) {
+                    self.remember(signed.id, Err(refusal.clone()));
+                }
             }
             Command::Refuse { id, ref refusal } => self.remember(id, Err(refusal.clone())),
             Command::Stage { id, at, upload, part, ref rows } => {
@@ -406,19 +439,11 @@ impl State {
         }
     }
 
-    fn carry_out(
-        &mut self,
-        index: u64,
-        at: ClusterTime,
-        Signed { id, token, who, mut order, precondition }: Signed,
-        always_keeps_sites: bool,
-    ) {
-        if let Some(refusal) = self.voids(&order, &who, &precondition) {
-            if Self::remembers(&refusal, &precondition) && self.format >= Format::V5 {
-                self.remember(id, Err(refusal));
-            }
+    fn carry_out(&mut self, index: u64, at: ClusterTime, signed: Signed, always_keeps_sites: bool) {
+        if self.refuse_if_late(&signed) {
             return;
         }
+        let Signed { id, token, who, mut order, precondition } = signed;
         let true_time = self.history.step.correct(at);
         let obstacle = orders::obstacle(self, &order, true_time);
         match (&obstacle, &mut order) {
@@ -427,8 +452,10 @@ impl State {
             (Some(obstacle), _) => return self.remember(id, Err(obstacle.clone())),
             (None, _) => {}
         }
+        let before = self.cluster.as_ref().map(|cluster| cluster.map.clone());
         let outcome = orders::obey(self, index, true_time, token, &order, precondition, always_keeps_sites);
-        if outcome.is_ok() {
+        if let (Ok(_), Some(before)) = (&outcome, before) {
+            self.note_change(&before.settings, &order, &who, true_time);
             self.note_date(&order, &who, &precondition, true_time);
             self.note_undated_setpoint(&order, true_time);
             self.forget_folders_of_removed_nodes();
@@ -481,6 +508,12 @@ impl State {
     fn enter(&mut self, entry: AuditEntry) {
         let number = self.audit.back().map_or(1, |last| last.number + 1);
         push_bounded(&mut self.audit, Arc::new(AuditEntry { number, ..entry }), AUDIT_KEPT);
+    }
+
+    /// Remembers what the sender of an order that has been carried out is told.
+    fn tell(&mut self, id: u64, reply: Reply, is_streamed: bool) {
+        let told = &mut self.additions.told[usize::from(is_streamed)];
+        push_bounded(told, (id, Arc::new(Ok(reply))), OUTCOMES_KEPT);
     }
 
     fn remember(&mut self, id: u64, outcome: Outcome) {

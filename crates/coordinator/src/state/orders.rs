@@ -1,32 +1,22 @@
 //! Operators' orders, checked against the state and carried out whole or not at all.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::message::admin::{AUDITED_BOOKINGS, MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
+use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::products::{Booking, Quarter};
-use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
-use nordlicht_core::token::has_expired;
-use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
-use nordlicht_wire::{FULL_ACTIVATION, RegionId};
+use nordlicht_core::orders::{self, Occasion, require};
+use nordlicht_core::products::Booking;
+use nordlicht_core::{ClusterTime, NodeId, NodeInfo, NodeState, Role};
 
 use super::{Cluster, Format, State, enrolment, redundancy, stops};
 
 const MAX_NODES: usize = 4096;
-const MAX_REVOKED_TOKENS: usize = 10_000;
 
 /// Why a region can't take this order of power now, if so. Up to format 4, only the aggregators asked that.
 pub fn obstacle(state: &State, order: &Order, at: ClusterTime) -> Option<Refusal> {
     let settings = &state.cluster.as_ref().filter(|_| state.format >= Format::V5)?.map.settings;
-    Some(Refusal::Conflict(match *order {
-        Order::Dispatch { region, .. } | Order::Test { region, .. } => settings.obstacle(region, at)?,
-        Order::Stream { region, power_w, .. } if power_w != 0 => {
-            format!("{}. The setpoint before this one has ended", settings.obstacle(region, at)?)
-        }
-        _ => return None,
-    }))
+    orders::obstacle(settings, order, at)
 }
 
 /// Returns the reply, and a note for the audit log.
@@ -81,15 +71,20 @@ pub fn obey(
         }
         _ => {
             let map = Arc::make_mut(&mut cluster.map);
-            change_settings(map, at, order, precondition.given, state.format)?;
+            let occasion = Occasion {
+                at,
+                given: precondition.given,
+                version,
+                feeders: map.placements.len(),
+                is_before_format_5: state.format < Format::V5,
+            };
+            let ended_tests = orders::apply(&mut map.settings, order, occasion)?;
             if let Order::Schedule { bookings } = order {
                 done.1 = note_on(bookings, state.format);
             }
-            if state.format >= Format::V5 {
-                for region in end_tests(&mut map.settings, at) {
-                    let and = if done.1.is_empty() { "" } else { "; " };
-                    done.1 += &format!("{and}ends the test of region {region}");
-                }
+            for region in ended_tests {
+                let and = if done.1.is_empty() { "" } else { "; " };
+                done.1 += &format!("{and}ends the test of region {region}");
             }
             if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
                 stops::stamp(
@@ -106,190 +101,6 @@ pub fn obey(
     Arc::make_mut(&mut cluster.catalogue).follow(version, at, &cluster.map.placements);
     state.cluster = Some(cluster);
     Ok(done)
-}
-
-fn change_settings(
-    map: &mut ClusterMap,
-    at: ClusterTime,
-    order: &Order,
-    given: Option<ClusterTime>,
-    format: Format,
-) -> Result<(), Refusal> {
-    let settings = &mut map.settings;
-    settings.version = map.version;
-    match *order {
-        Order::Arm { region, armed } => regions(settings, region)?.for_each(|region| region.armed = armed),
-        Order::EmergencyStop { stop } => {
-            settings.emergency_stop = stop;
-            settings.restored_to.take_if(|_| !stop);
-        }
-        Order::Manual { region, activation, for_s } => {
-            let full = FULL_ACTIVATION;
-            require((-full..=full).contains(&activation), || {
-                format!("an activation is -{full} to {full} thousandths")
-            })?;
-            require((1..=MAX_MANUAL_S).contains(&for_s), || {
-                format!("a manual setpoint lasts 1 to {MAX_MANUAL_S} s")
-            })?;
-            let manual = Manual { activation, until: ClusterTime(at.0 + u64::from(for_s) * 1_000_000) };
-            regions(settings, region)?.for_each(|region| region.manual = Some(manual));
-        }
-        Order::ClearManual { region } => regions(settings, region)?.for_each(|region| region.manual = None),
-        Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w, for_stream } => {
-            require((1..=MAX_MANUAL_S).contains(&for_s), || {
-                format!("a dispatch lasts 1 to {MAX_MANUAL_S} s")
-            })?;
-            require(ramp_s <= for_s, || format!("a ramp of {ramp_s} s doesn't fit a dispatch of {for_s} s"))?;
-            require(power_w.unsigned_abs() <= reserve_w.min(1 << 40), || {
-                "that is beyond the reserve".into()
-            })?;
-            let until = ClusterTime(at.0 + u64::from(for_s) * 1_000_000);
-            for region in regions(settings, Some(region))? {
-                let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
-                let is_clamped = format >= Format::V5 || region.dispatch.is_some_and(Dispatch::is_streamed);
-                let earlier_w = if is_clamped { for_stream.clamp(earlier_w) } else { earlier_w };
-                region.dispatch = Some(Dispatch {
-                    power_w,
-                    earlier_w,
-                    from: at,
-                    until,
-                    ramp_s,
-                    reserve_w,
-                    streamed: None,
-                    trial: None,
-                });
-            }
-        }
-        Order::Stream { region, power_w, hold_s } => {
-            require((1..=MAX_MANUAL_S).contains(&hold_s), || {
-                format!("a setpoint holds for 1 to {MAX_MANUAL_S} s")
-            })?;
-            let dispatch = Dispatch {
-                power_w: power_w.clamp(-(1 << 40), 1 << 40),
-                earlier_w: 0,
-                // A client sends 0 until it has learned the time.
-                from: given.filter(|given| given.0 > 0).map_or(at, |given| given.min(at)),
-                until: ClusterTime(at.0 + u64::from(hold_s) * 1_000_000),
-                ramp_s: 0,
-                reserve_w: 0,
-                streamed: Some(map.version),
-                trial: None,
-            };
-            regions(settings, Some(region))?.for_each(|region| region.dispatch = Some(dispatch));
-        }
-        Order::Test { region, capacity_w, trial } => {
-            trial.check().map_err(Refusal::Invalid)?;
-            require((1..1 << 40).contains(&capacity_w), || "a test's capacity must be over 0".into())?;
-            let length_s = match trial.period_s.filter(|_| format < Format::V5) {
-                Some(period) => (period * (1 + (trial.hold_s / period).clamp(2, 5))).into(),
-                None => trial.length_s(),
-            };
-            let until = ClusterTime(at.0 + u64::from(length_s) * 1_000_000);
-            if has_sold(settings, region, at..until) {
-                return Err(Refusal::Conflict(format!(
-                    "region {region} has committed its reserve during the test"
-                )));
-            }
-            let (streamed, trial) = (None, Some(trial));
-            let test = Dispatch {
-                power_w: capacity_w,
-                earlier_w: 0,
-                from: at,
-                until,
-                ramp_s: 0,
-                reserve_w: 0,
-                streamed,
-                trial,
-            };
-            regions(settings, Some(region))?.for_each(|region| region.dispatch = Some(test));
-        }
-        Order::Schedule { ref bookings } => {
-            let (now, count) = (Quarter::of(at), settings.regions.len());
-            bookings.iter().try_for_each(|it| it.check(now, count)).map_err(Refusal::Invalid)?;
-            require(bookings.iter().any(|it| it.quarters.end > now), || {
-                "the schedule has nothing that is not past; check its dates".into()
-            })?;
-            settings.schedules = settings.schedules.clone().with(now, bookings).map_err(Refusal::Invalid)?;
-        }
-        Order::ClearSchedule { region, ref quarters } => {
-            regions(settings, region).map(drop)?;
-            require(!quarters.is_empty(), || "the end is not after the start".into())?;
-            settings.schedules.clear(region, quarters);
-        }
-        Order::ClearDispatch { region } => {
-            regions(settings, region)?.for_each(|region| region.dispatch = None)
-        }
-        Order::Droop { region, droop } => {
-            require(droop.full_mhz > droop.deadband_mhz, || {
-                format!("full_mhz ({}) must exceed deadband_mhz ({})", droop.full_mhz, droop.deadband_mhz)
-            })?;
-            regions(settings, region)?.for_each(|region| region.droop = droop);
-        }
-        Order::Batches { region, on } => regions(settings, region)?.for_each(|region| region.batches = on),
-        Order::FeederLimit { feeder, limit_w } => {
-            if usize::from(feeder) >= map.placements.len() {
-                return Err(Refusal::NotFound(format!("there is no feeder {feeder}")));
-            }
-            require(limit_w.is_none_or(|limit| (1..=1 << 40).contains(&limit)), || {
-                "a feeder's limit is 1 W to 2^40 W".into()
-            })?;
-            match limit_w {
-                Some(limit) => settings.feeder_limits_w.insert(feeder, limit),
-                None => settings.feeder_limits_w.remove(&feeder),
-            };
-        }
-        Order::DefaultLimit { w_per_device } => {
-            require(w_per_device > 0, || "the default limit is at least 1 W a device".into())?;
-            settings.limit_w_per_device = w_per_device;
-        }
-        Order::RevokeToken { id } => {
-            if settings.revoked_tokens.len() >= MAX_REVOKED_TOKENS {
-                settings.lapsed_tokens +=
-                    settings.revoked_tokens.extract_if(.., |id| has_expired(*id, at)).count();
-            }
-            settings.revoked_tokens.insert(id);
-            require(settings.revoked_tokens.len() <= MAX_REVOKED_TOKENS, || {
-                format!(
-                    "{MAX_REVOKED_TOKENS} revoked tokens have yet to expire; end this one with `nordlicht rotate tokens`"
-                )
-            })?;
-        }
-        Order::Enrol { .. } | Order::AddNode { .. } | Order::DrainNode { .. } | Order::RemoveNode { .. } => {}
-    }
-    Ok(())
-}
-
-fn has_sold(settings: &Settings, region: RegionId, during: Range<ClusterTime>) -> bool {
-    let mut quarters = settings.schedules.from(region, during.start);
-    quarters.any(|(it, sold)| it.start_ms() < during.end.ms() && sold.products().next().is_some())
-}
-
-/// Ends those that would run into a sale, and those that are suspended, and so spoilt. Returns their regions.
-fn end_tests(settings: &mut Settings, at: ClusterTime) -> impl Iterator<Item = RegionId> {
-    (0..settings.regions.len() as RegionId).filter(move |&id| {
-        let test =
-            settings.regions[usize::from(id)].dispatch.filter(|it| it.trial.is_some() && at < it.until);
-        let ends = test.is_some_and(|test| {
-            has_sold(settings, id, at..test.until) || settings.obstacle(id, at).is_some()
-        });
-        settings.regions[usize::from(id)].dispatch.take_if(|_| ends).is_some()
-    })
-}
-
-fn regions(
-    settings: &mut Settings,
-    region: Option<RegionId>,
-) -> Result<impl Iterator<Item = &mut RegionSettings>, Refusal> {
-    let count = settings.regions.len();
-    let range = region.map_or(0..count, |region| usize::from(region)..usize::from(region) + 1);
-    let missing = || {
-        Refusal::NotFound(format!("there is no region {}; there are {count}, from 0", region.unwrap_or(0)))
-    };
-    Ok(settings.regions.get_mut(range).ok_or_else(missing)?.iter_mut())
-}
-
-fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
-    if holds { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }
 
 /// What the audit log says of a schedule beyond its first bookings.

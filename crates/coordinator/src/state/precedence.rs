@@ -5,7 +5,7 @@ use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 use super::dates::Given;
-use super::{Beginning, Format, State, history};
+use super::{Beginning, Format, Signed, State, history};
 use crate::legacy;
 
 /// No lease outlasts its holder's removal by as long.
@@ -21,6 +21,15 @@ impl State {
         } else {
             self.additions.dates.refuse(Given { order, regions: self.regions(), who, precondition })
         }
+    }
+
+    /// Returns whether the order is void, and remembers the refusal where a retry would not get it again.
+    pub(super) fn refuse_if_late(&mut self, Signed { id, who, order, precondition, .. }: &Signed) -> bool {
+        let Some(refusal) = self.voids(order, who, precondition) else { return false };
+        if Self::remembers(&refusal, precondition) && self.format >= Format::V5 {
+            self.remember(*id, Err(refusal));
+        }
+        true
     }
 
     /// An enrolment's subjects are too many to date. So one that could undo another must be given after the last.

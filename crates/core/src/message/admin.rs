@@ -45,6 +45,14 @@ pub enum Request {
     /// What the aggregator would tell of an order that has been carried out. The answer is the first that came with
     /// this id, which differs from the order's. Since format 5.
     Tell { figures: Figures, is_streamed: bool },
+    /// An order whose sender saw a preview at map version `previewed`. The order is refused if one of its regions has
+    /// had another order since. Since format 6.
+    Confirm { order: Order, previewed: u64 },
+    /// Like [`Self::Object`], but an order that has come too late is refused for being late, as its earlier copies
+    /// were. Since format 6.
+    ObjectTo { order: Order, refusal: Refusal },
+    /// Like [`Self::Tell`], with warnings for the order's sender. Since format 6.
+    Warn { figures: Figures, warnings: Vec<String>, is_streamed: bool },
 }
 
 /// What an order of power comes to, by the reserve that an aggregator saw.
@@ -56,6 +64,14 @@ pub struct Figures {
 }
 
 impl Request {
+    /// The order that the request is about.
+    pub fn order(&self) -> Option<&Order> {
+        match self {
+            Self::Order(order) | Self::Confirm { order, .. } | Self::ObjectTo { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
     /// The smallest role that may ask this.
     pub fn needs(&self) -> TokenRole {
         match self {
@@ -68,7 +84,13 @@ impl Request {
                 | Order::DrainNode { .. }
                 | Order::RemoveNode { .. },
             ) => TokenRole::Admin,
-            Self::Order(_) | Self::Object(_) | Self::Tell { .. } => TokenRole::Operator,
+            Self::Confirm { order, .. } | Self::ObjectTo { order, .. } if !order.steers() => TokenRole::Admin,
+            Self::Order(_)
+            | Self::Confirm { .. }
+            | Self::Object(_)
+            | Self::ObjectTo { .. }
+            | Self::Tell { .. }
+            | Self::Warn { .. } => TokenRole::Operator,
         }
     }
 }
@@ -254,6 +276,11 @@ impl Order {
         }
     }
 
+    /// Whether the order bears on what devices are told. The other orders are about tokens, the roster and nodes.
+    pub fn steers(&self) -> bool {
+        !matches!(self.subject(), Subject::Token(_) | Subject::Roster | Subject::Nodes)
+    }
+
     pub fn is_streamed(&self) -> bool {
         matches!(self, Self::Stream { .. })
     }
@@ -367,6 +394,7 @@ pub enum Reply {
         more: bool,
     },
     Told(Figures),
+    Warned(Figures, Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -404,6 +432,9 @@ pub enum Refusal {
          replace it, give the order anew; in the API, with this reply's Cluster-Time"
     )]
     Outdated,
+    /// The answer to a [`Request::Confirm`] whose preview is out of date.
+    #[error("another order has come since this one was previewed, so nothing was changed; look again")]
+    Changed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,10 @@ impl Quarter {
     pub fn start_ms(self) -> u64 {
         u64::from(self.0) * Self::MS
     }
+
+    pub fn end_ms(self) -> u64 {
+        self.start_ms() + Self::MS
+    }
 }
 
 /// One row of a schedule. It replaces what its region had of its product in its time.
