@@ -57,7 +57,7 @@ pub struct Tally {
     pub misled_commands: u64,
     /// Loads in which every device had fallen silent, until the faults were over.
     pub silent_loads: u64,
-    /// Those of them that had the headroom which the devices had reported.
+    /// Those of them that had the headroom which the devices had claimed.
     pub reported_silent_loads: u64,
 }
 

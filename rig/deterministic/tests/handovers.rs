@@ -13,16 +13,21 @@ fn a_former_owner_does_not_report_the_devices_that_left_it_as_silent() {
     assert!(silent_loads(vec![(6_000_000..healed, Fault::DevicesOff(0))]) > 0);
 }
 
-/// The shares of the loads of a dark feeder that are left by these faults: of all, and of those with its devices' reports.
-fn silent_loads_left(faults: impl IntoIterator<Item = (std::ops::Range<u64>, Fault)>) -> [f64; 2] {
+/// The shares of the loads of a dark feeder that are left by these faults: of all, of those with its devices' headroom,
+/// and of all if the relays have restarted before, so that only gateways know the devices.
+fn silent_loads_left(faults: impl IntoIterator<Item = (std::ops::Range<u64>, Fault)>) -> [f64; 3] {
     let count = |mut faults: Vec<_>| {
         faults.push((5_000_000..30_000_000, Fault::DevicesOff(0)));
         let tally = play(Plan { faults, healed: 30_000_000, ..Plan::draw(3) }, 1).unwrap();
         [tally.silent_loads, tally.reported_silent_loads].map(|it| it as f64)
     };
-    let faults = faults.into_iter().map(|(ms, fault)| (ms.start * 1000..ms.end * 1000, fault));
-    let (left, all) = (count(faults.collect()), count(Vec::new()));
-    [left[0] / all[0], left[1] / all[1]]
+    let faults =
+        Vec::from_iter(faults.into_iter().map(|(ms, fault)| (ms.start * 1000..ms.end * 1000, fault)));
+    let relays = Plan::draw(3).nodes.into_iter().filter(|it| it.role == Role::Relay);
+    let restarts = relays.map(|it| (6_000_000..6_100_000, Fault::PowerCut(it, Damage::Intact)));
+    let unaided = count(restarts.chain(faults.clone()).collect());
+    let (left, all) = (count(faults), count(Vec::new()));
+    [left[0] / all[0], left[1] / all[1], unaided[0] / all[0]]
 }
 
 #[test]
@@ -39,9 +44,8 @@ fn silent_devices_stay_in_the_loads_while_gateways_are_drained_killed_or_restart
 #[test]
 fn and_come_back_from_the_log_if_all_gateways_restart_at_once() {
     let gateways = Plan::draw(3).nodes.into_iter().filter(|it| it.role == Role::Gateway);
-    let [left, _] =
-        silent_loads_left(gateways.map(|it| (10_000..10_200, Fault::PowerCut(it, Damage::Intact))));
-    assert!(left > 0.75, "{left:.2}");
+    let left = silent_loads_left(gateways.map(|it| (10_000..10_200, Fault::PowerCut(it, Damage::Intact))));
+    assert!(left.iter().all(|share| *share > 0.75), "{left:.2?}");
 }
 
 fn gateway(index: u16) -> Party {

@@ -94,16 +94,19 @@ pub struct Part {
 
 /// For how long a device that doesn't vote may run without any sign of it. Its next reading may be lost, it misses
 /// the ack after 1 s, and its hello is in the census 0.7 s later.
+#[inline]
 pub const fn awaited_ms(meter: Meter) -> i32 {
     meter.gap_ms() as i32 + 1700
 }
 
 impl Hello {
+    #[inline]
     fn votes(&self) -> bool {
         self.has_ticket && self.meter == Meter::Quick
     }
 
     /// A device without a ticket may be off, so it counts only towards the limit that it adds to.
+    #[inline]
     fn claimed_w(&self) -> [i64; 2] {
         if self.has_ticket { [self.baseline_w, -self.baseline_w] } else { sides(self.baseline_w) }
     }
@@ -123,6 +126,7 @@ pub fn demand_w(reading: Option<&Reading>, hello: Option<&Hello>) -> i64 {
 impl Joined {
     /// Adds the hello of so many `seats` to the copy's own sums, or with a `sign` of -1 takes it out.
     /// The hello's watts are those of all the seats together.
+    #[inline]
     pub fn count(&mut self, hello: &Hello, seats: u32, sign: i32) {
         let (seats, times) = (sign * seats as i32, i64::from(sign));
         add(&mut self.claimed_w, hello.claimed_w().map(|watts| times * watts));
@@ -147,7 +151,7 @@ impl Joined {
         let has_greeted_since = greeted_ms + LATER_MS < read_ms;
         let lacks_acks = ticket.is_some_and(|it| it.lacks_acks);
         let (demand_w, claimed_w) = (sides(demand_w(reading, hello)), hello.map_or([0; 2], Hello::claimed_w));
-        let unclaimed_w = [0, 1].map(|side| (demand_w[side] - claimed_w[side]).max(0));
+        let unclaimed_w = [(demand_w[0] - claimed_w[0]).max(0), (demand_w[1] - claimed_w[1]).max(0)];
 
         if let Some(reading) = reading.filter(|_| read_ms < HEARD_MS && !(lacks_acks && has_greeted_since)) {
             match ticket {
@@ -204,10 +208,12 @@ impl std::ops::AddAssign for Part {
 }
 
 /// What a demand draws, and feeds in.
+#[inline]
 fn sides(watts: i64) -> [i64; 2] {
     [watts.max(0), (-watts).max(0)]
 }
 
+#[inline]
 fn add(sums: &mut [i64; 2], more: [i64; 2]) {
     *sums = [sums[0] + more[0], sums[1] + more[1]];
 }

@@ -102,7 +102,7 @@ mod tests {
     use super::*;
     use crate::ClusterTime;
     use crate::message::Lane;
-    use crate::message::control::{Holding, Joined, Part, Silent};
+    use crate::message::control::{Holding, Joined, Part};
     use crate::message::power::Headroom;
 
     #[test]
@@ -123,15 +123,6 @@ mod tests {
             slow: holding,
             unsure: devices,
             idle: headroom,
-            silent: Silent {
-                devices,
-                headroom,
-                draw_w: watts as u64,
-                feed_w: watts as u64,
-                unsure: devices,
-                awaited: devices,
-                overdue: devices,
-            },
             joined: Joined {
                 is_whole: true,
                 is_unjoined: false,

@@ -126,12 +126,6 @@ impl Headrooms {
         let Sum { mut load, unheard } = self.dormant.sum(Seats { latest, register, time, most_w, taken });
         self.silent_devices = unheard;
         load.joined.is_whole = self.progress.is_whole(load.devices > 0 && load.devices >= load.joined.seats);
-        let mut all = load.joined.gone;
-        all += load.joined.quiet;
-        all += load.joined.telling;
-        (load.silent.devices, load.silent.headroom, load.silent.awaited) =
-            (unheard, all.headroom, load.joined.awaited);
-        [load.silent.draw_w, load.silent.feed_w] = all.demand_w.map(i64::cast_unsigned);
         (load.devices + unheard > 0 || load.joined.oversized_w != [0; 2]).then_some(Load { feeder, ..load })
     }
 

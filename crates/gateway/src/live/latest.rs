@@ -250,14 +250,16 @@ impl Latest {
     /// Without what is [beyond belief](belief::allows). Such a power counts as 0, and either voids the report.
     #[inline(always)]
     fn believed(self, most_w: u32) -> Self {
-        let sides_w =
-            [self.sides & 0xFFFF, self.sides >> 16].map(|it| it.wrapping_mul(self.unit_w().cast_unsigned()));
+        // Here and below, `map` would keep a build without link-time optimisation from vectorising the loop.
+        let unit_w = self.unit_w().cast_unsigned();
+        let sides_w = [(self.sides & 0xFFFF).wrapping_mul(unit_w), (self.sides >> 16).wrapping_mul(unit_w)];
         let is_allowed = belief::allows(most_w, self.baseline_w(), sides_w);
         let beyond_w = self
             .power_w()
             .unsigned_abs()
             .saturating_sub(only_if(is_allowed, self.baseline_w()).unsigned_abs());
-        let [of_power, of_report] = [beyond_w <= most_w, is_allowed].map(|it| u32::from(it).wrapping_neg());
+        let [of_power, of_report] =
+            [u32::from(beyond_w <= most_w).wrapping_neg(), u32::from(is_allowed).wrapping_neg()];
         Self {
             report: self.report & of_power & of_report,
             reading: self.reading & (of_power | ((1 << POWER_SHIFT) - 1)),

@@ -61,6 +61,7 @@ impl Seat {
         self.is_known && !self.has_left && (self.has_ticket || self.is_held)
     }
 
+    #[inline]
     fn hello(&self, now_ms: u64, rating_w: u32) -> Option<Hello> {
         let is_believed = belief::allows(rating_w, self.baseline_w, self.sides_w);
         (self.counts() && (is_believed || self.baseline_w.unsigned_abs() <= rating_w)).then(|| Hello {

@@ -297,9 +297,12 @@ impl World {
             if let Message::Control(ControlMessage::Loads { loads, .. }) = &message
                 && self.network.now < self.plan.healed
             {
-                for load in loads.iter().filter(|it| it.devices == 0 && it.silent.devices > 0) {
+                // A new owner has the seats' hellos before it can have heard them, and says that its load is not whole.
+                let joins = loads.iter().filter(|it| it.devices == 0).map(|it| it.joined);
+                for joined in joins.filter(|it| it.is_whole || it.quiet.seats == 0) {
+                    let headroom_w = joined.quiet.headroom.up_w + joined.gone.headroom.up_w;
                     self.oracle.tally.silent_loads += 1;
-                    self.oracle.tally.reported_silent_loads += u64::from(load.silent.headroom.up_w > 0);
+                    self.oracle.tally.reported_silent_loads += u64::from(headroom_w > 0);
                 }
             }
             if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
