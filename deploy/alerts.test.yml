@@ -305,6 +305,22 @@ tests:
         exp_samples:
           - { labels: 'ALERTS{alertname="RegionManual",alertstate="firing",region="3",severity="warning"}', value: 1 }
 
+  # An overload that relief ends raises nothing, and nor does a doubt within the limit. One under a stop does, and stays
+  # raised when its load is no longer heard.
+  - interval: 5s
+    input_series:
+      - { series: nordlicht_emergency_stop, values: 0x59 1x60 }
+      - { series: 'nordlicht_region_marked_loads{region="3",mark="overloaded"}', values: 0x10 1 0x47 1x23 0x36 }
+      - { series: 'nordlicht_region_marked_loads{region="3",mark="at_risk"}', values: 0x83 1x23 0x12 }
+      - { series: 'nordlicht_region_marked_loads{region="3",mark="in_doubt"}', values: 2x120 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertname="FeederAtRisk",alertstate="firing"}[4m])', eval_time: 4m, exp_samples: [] }
+      - expr: 'min_over_time(ALERTS{alertname="FeederAtRisk",alertstate="firing"}[1m]) and on () absent_over_time(ALERTS{alertname="FeederAtRisk",alertstate="pending"}[3m])'
+        eval_time: 8m30s
+        exp_samples:
+          - { labels: '{alertname="FeederAtRisk",alertstate="firing",region="3",severity="critical"}', value: 1 }
+      - { expr: 'ALERTS{alertname="FeederAtRisk"}', eval_time: 9m30s, exp_samples: [] }
+
   - interval: 5s
     input_series:
       - { series: 'nordlicht_region_limited_feeders{region="3"}', values: 0x119 4x120 }

@@ -14,6 +14,14 @@ groups:
   - name: nordlicht
     interval: 5s
     rules:
+      - alert: FeederAtRisk
+        expr: max by (region) (nordlicht_region_marked_loads{mark=~"overloaded|at_risk"}) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "A feeder of region {{ $labels.region }} is, or may be, beyond its limit"
+          runbook: docs/operate/runbook.md#feederatrisk
+
       - alert: DevicesHoldLostStop
         expr: max by (region) (nordlicht_region_held_devices) > 0
         labels: { severity: critical }

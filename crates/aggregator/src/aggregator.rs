@@ -182,17 +182,17 @@ impl Aggregator {
             }
             (Role::Gateway, Message::Control(ControlMessage::Loads { region, loads })) => {
                 self.loads.on_datagram(from);
-                self.on_loads(region, &LoadList::Joined(loads));
+                self.on_loads(now, region, &LoadList::Joined(loads));
             }
             (Role::Gateway, Message::Control(ControlMessage::UnjoinedLoads { region, loads })) => {
                 self.loads.on_datagram(from);
-                self.on_loads(region, &LoadList::Unjoined(loads));
+                self.on_loads(now, region, &LoadList::Unjoined(loads));
             }
             (Role::Gateway, Message::Control(ControlMessage::StreamedLoads { region, loads })) => {
-                self.on_loads(region, &LoadList::Joined(loads));
+                self.on_loads(now, region, &LoadList::Joined(loads));
             }
             (Role::Gateway, Message::Control(ControlMessage::StreamedUnjoinedLoads { region, loads })) => {
-                self.on_loads(region, &LoadList::Unjoined(loads));
+                self.on_loads(now, region, &LoadList::Unjoined(loads));
             }
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
                 self.on_publish(now, from, publish);
@@ -363,8 +363,12 @@ impl Aggregator {
         self.cluster.on_report(now, from, report);
     }
 
-    fn on_loads(&mut self, region: RegionId, loads: &LoadList) {
-        self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, loads));
+    fn on_loads(&mut self, now: Mono, id: RegionId, loads: &LoadList) {
+        let Some(map) = self.member.map() else { return };
+        self.loads.on_loads(map, id, loads);
+        if let Some(region) = self.regions.get_mut(&id) {
+            region.loads.on_loads(now, map, loads);
+        }
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.

@@ -406,7 +406,7 @@ pub struct Region {
     pub armed: bool,
     /// The frequency that the newest command answers. It is newer than the window.
     pub command_frequency_hz: Option<f64>,
-    /// It is armed, and for a second under half of the devices heard have followed a command.
+    /// It is armed, and for a second under half of the headroom that is heard has followed a command.
     pub not_following: bool,
     /// Feeders whose median has been over 100 mHz from the region's for a second: islands, or bad meters.
     pub disagreeing_feeders: Vec<FeederFrequency>,
@@ -415,7 +415,11 @@ pub struct Region {
     /// Feeders whose load the controller lacks. It lets them push only as far as their last known demand allows.
     #[serde(default)]
     pub capped_feeders: Vec<u16>,
-    /// For a viewer those three lists are empty, and this has their lengths. Otherwise null.
+    /// Every feeder with devices whose load is not known to be well within its limit, whether or not the region is
+    /// armed or has a controller. Null if nothing is known of any feeder.
+    #[serde(default)]
+    pub marked_loads: Option<Vec<MarkedLoad>>,
+    /// For a viewer those four lists are empty, and this has their lengths. Otherwise null.
     #[serde(default)]
     pub withheld_feeders: Option<WithheldFeeders>,
     /// A dispatch is in force, and the devices can't give 95% of it, or what they deliver was over 5% from what was
@@ -467,6 +471,70 @@ pub struct WithheldFeeders {
     pub disagreeing: usize,
     pub limited: usize,
     pub capped: usize,
+    #[serde(default)]
+    pub marked: LoadMarkCounts,
+}
+
+/// A feeder whose load is in doubt, or may be beyond its limit. Watts are drawn, so they are negative if it feeds in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MarkedLoad {
+    pub feeder: u16,
+    pub mark: LoadMark,
+    /// The least and the most that the load may be, whether the silent devices are off, offline or obeying. Null without
+    /// a fresh load that has every device.
+    pub least_w: Option<i64>,
+    pub most_w: Option<i64>,
+    pub limit_w: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadMark {
+    /// The load is beyond the limit.
+    Overloaded,
+    /// The load may be beyond the limit. Without figures, the last load was or needed relief.
+    AtRisk,
+    /// The load is within the limit, but silent devices leave it unsure by over 3% of the limit.
+    InDoubt,
+    /// No load that has every device has come for 3 s.
+    Unknown,
+}
+
+impl LoadMark {
+    pub const ALL: [Self; 4] = [Self::Overloaded, Self::AtRisk, Self::InDoubt, Self::Unknown];
+
+    pub const fn name(self) -> &'static str {
+        ["overloaded", "at_risk", "in_doubt", "unknown"][self as usize]
+    }
+}
+
+/// How many feeders have each [`LoadMark`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoadMarkCounts {
+    pub overloaded: usize,
+    pub at_risk: usize,
+    pub in_doubt: usize,
+    pub unknown: usize,
+}
+
+impl LoadMarkCounts {
+    pub fn of(loads: &[MarkedLoad]) -> Self {
+        let [overloaded, at_risk, in_doubt, unknown] =
+            LoadMark::ALL.map(|mark| loads.iter().filter(|it| it.mark == mark).count());
+        Self { overloaded, at_risk, in_doubt, unknown }
+    }
+
+    pub fn with(self, mark: LoadMark) -> usize {
+        [self.overloaded, self.at_risk, self.in_doubt, self.unknown][mark as usize]
+    }
+}
+
+impl Region {
+    /// The counts of `marked_loads`, even where a viewer doesn't get that list. `None` if nothing is known.
+    pub fn load_marks(&self) -> Option<LoadMarkCounts> {
+        let listed = LoadMarkCounts::of(self.marked_loads.as_ref()?);
+        Some(self.withheld_feeders.map_or(listed, |withheld| withheld.marked))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

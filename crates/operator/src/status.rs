@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Basis, KeyChange, Node, Region, SiteLoss, Status};
+use nordlicht_api::reply::{Basis, KeyChange, LoadMark, Node, Region, SiteLoss, Status};
 use nordlicht_core::products::LONGEST_ENDURANCE_MIN;
 use nordlicht_core::{NodeState, Role};
 
@@ -213,7 +213,12 @@ fn region(region: &Region) -> String {
         (Some(id), ..) => format!("controller:{id}"),
     };
     let withheld = region.withheld_feeders.unwrap_or_default();
+    let loads = region.load_marks().unwrap_or_default();
     let marks = [
+        (loads.overloaded > 0, "  OVERLOADED"),
+        (loads.at_risk > 0, "  AT RISK"),
+        (loads.in_doubt > 0, "  LOAD IN DOUBT"),
+        (loads.unknown > 0 || region.marked_loads.is_none() && !region.unreachable, "  LOAD UNKNOWN"),
         (region.held_devices > 0, "  HELD BY A STOP"),
         (region.not_following, "  NOT FOLLOWING"),
         (region.limited_feeders.len() + withheld.limited > 0, "  LIMITED"),
@@ -313,6 +318,10 @@ fn remarks(region: &Region) -> Vec<String> {
         ("setpoint of ", setpoint.unwrap_or_default()),
         (if is_streamed { "streamed setpoint of " } else { "dispatch of " }, dispatch.unwrap_or_default()),
         ("", some_of(counts)),
+        ("OVERLOADED feeders ", marked_loads(region, LoadMark::Overloaded)),
+        ("AT RISK are feeders ", marked_loads(region, LoadMark::AtRisk)),
+        ("LOAD IN DOUBT of feeders ", marked_loads(region, LoadMark::InDoubt)),
+        ("LOAD UNKNOWN of feeders ", marked_loads(region, LoadMark::Unknown)),
         ("LIMITED feeders ", some_of(limited)),
         ("for want of a load, CAPPED feeders ", some_of(region.capped_feeders.iter().map(u16::to_string))),
         ("DISAGREEING feeders ", some_of(apart.chain(unnamed.map(|_| "that a viewer can't see".into())))),
@@ -321,6 +330,24 @@ fn remarks(region: &Region) -> Vec<String> {
     let products = region.schedule.iter().flat_map(crate::schedule::remarks);
     let remarks = products.chain(remarks.map(|(title, list)| format!("{title}{list}")));
     remarks.map(|remark| format!("Region {}: {remark}", region.window.id)).collect()
+}
+
+/// The feeders with this mark, each with the range of its load.
+fn marked_loads(region: &Region, mark: LoadMark) -> String {
+    let marked = region.marked_loads.iter().flatten().filter(|it| it.mark == mark);
+    some_of(marked.map(|load| {
+        let [least, most, limit] = [load.least_w, load.most_w, Some(load.limit_w.cast_signed())]
+            .map(|watts| watts.map(|watts| format!("{:.1}", watts as f64 / 1e3)));
+        match (least, most, limit) {
+            (Some(least), Some(most), Some(limit)) if least == most => {
+                format!("{} at {most} of {limit} kW", load.feeder)
+            }
+            (Some(least), Some(most), Some(limit)) => {
+                format!("{} at {least} to {most} of {limit} kW", load.feeder)
+            }
+            _ => load.feeder.to_string(),
+        }
+    }))
 }
 
 fn some_of(items: impl Iterator<Item = String>) -> String {

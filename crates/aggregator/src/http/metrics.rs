@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use axum::http::header;
 use axum::response::IntoResponse;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Basis, ByClass, Node, Region, SiteLoss};
+use nordlicht_api::reply::{Basis, ByClass, LoadMark, Node, Region, SiteLoss};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Class;
 use utoipa_axum::routes;
@@ -258,7 +258,7 @@ fn of_windows(view: &View, present: Present, sight: Sight, out: &mut Families) {
         }
         out.flag(
             "region_not_following",
-            "It is armed, and most devices heard don't follow.",
+            "It is armed, and most of the headroom heard doesn't follow.",
             at,
             region.not_following,
         );
@@ -279,6 +279,10 @@ fn of_windows(view: &View, present: Present, sight: Sight, out: &mut Families) {
                 at,
                 region.dispatch_missed,
             );
+        }
+        for (mark, counts) in region.load_marks().iter().flat_map(|it| LoadMark::ALL.map(|mark| (mark, it))) {
+            let at = &format!("{{region=\"{}\",mark=\"{}\"}}", window.id, mark.name());
+            out.add("region_marked_loads", "Feeders whose load has this mark.", at, counts.with(mark));
         }
         out.add("region_disagreeing_feeders", "Feeders with a frequency of their own.", at, disagreeing);
     }

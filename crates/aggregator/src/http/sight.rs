@@ -9,7 +9,8 @@ use std::slice::from_mut;
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{
-    ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall, WithheldFeeders, shown,
+    ActiveProduct, Aggregate, Command, FeederPlacement, LoadMarkCounts, Region, Shortfall, WithheldFeeders,
+    shown,
 };
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_wire::WINDOW_MS;
@@ -73,6 +74,7 @@ impl Sight {
                 disagreeing: take(&mut region.disagreeing_feeders).len(),
                 limited: take(&mut region.limited_feeders).len(),
                 capped: take(&mut region.capped_feeders).len(),
+                marked: LoadMarkCounts::of(&region.marked_loads.as_mut().map(take).unwrap_or_default()),
             });
             if let Some(dispatch) = &mut region.dispatch {
                 dispatch.clamped_to_w = dispatch.clamped_to_w.map(round_whole);

@@ -1,4 +1,4 @@
-//! An aggregator's part in the feeders' loads: it passes them on to their regions' controllers, unread.
+//! Passes the feeders' loads on to their regions' controllers, as they came.
 //!
 //! So a controller is woken by a few aggregators and not by every gateway, and has two ways to hear each.
 

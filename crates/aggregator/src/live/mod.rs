@@ -4,6 +4,7 @@ pub mod balancer;
 pub mod debt;
 pub mod delivery;
 pub mod feed;
+pub mod feeder_loads;
 pub mod feeds;
 pub mod loads;
 pub mod packed;

@@ -12,6 +12,7 @@ use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 use crate::cluster::copies::Copies;
 use crate::live::balancer::{Balancer, Remade, make_up};
 use crate::live::feed::LAST_PIECE_MS;
+use crate::live::feeder_loads::FeederLoads;
 use crate::live::feeds::Feeds;
 use crate::live::recall::{Recall, Signers, whole_by_fences};
 use crate::live::recent::Recent;
@@ -37,6 +38,7 @@ pub struct OwnedRegion {
     pub recent: Recent,
     pub recall: Recall,
     pub balancer: Balancer,
+    pub loads: FeederLoads,
     /// The first window that this aggregator can't have published before it took the region.
     started: Window,
     /// From here on, memory holds all that it can have published.
@@ -69,6 +71,7 @@ impl OwnedRegion {
             recent,
             recall,
             balancer,
+            loads: FeederLoads::default(),
             started,
             known_from,
             strays_from,
@@ -157,6 +160,7 @@ impl OwnedRegion {
 
     /// Moves the current window on, and the first that is known back.
     pub fn advance(&mut self, now: Mono, time: ClusterTime) {
+        self.loads.weigh_following(time);
         if self.known_from > settled_before(self.started) {
             let restored_from = self.feeds.restored_from().max(settled_before(self.started));
             self.known_from = self.known_from.min(restored_from);
@@ -215,6 +219,7 @@ impl OwnedRegion {
             newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),
             standing: self.standing.clone(),
             turnouts: self.balancer.turnouts.clone(),
+            loads: self.loads.last.clone(),
             acks_counted_to: ClusterTime(
                 time.0.saturating_sub(self.feeds.unmarked_for(now, time.window()).as_micros() as u64),
             ),

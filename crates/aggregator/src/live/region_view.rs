@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, StaleCause, Step};
+use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, MarkedLoad, StaleCause, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::message::control::Standing;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Settings, Totals, lock};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::copies::{Copies, first_with_devices, repeats_of};
 use crate::live::delivery::{Turnouts, Verdict};
 use crate::live::feed::republished_from;
+use crate::live::feeder_loads::LastLoads;
 use crate::live::packed::HeldChunk;
 use crate::query::unknown::Unknown;
 use crate::window::balance::Balance;
@@ -57,6 +58,7 @@ pub struct RegionView {
     /// What the controller said with it.
     pub(crate) standing: Arc<Standing>,
     pub(crate) turnouts: Turnouts,
+    pub(crate) loads: LastLoads,
     /// A window that is not stale has every reading that was acked before this time.
     pub acks_counted_to: ClusterTime,
     pub(crate) cache: Cache,
@@ -440,6 +442,9 @@ pub struct Response {
     /// Whether the dispatch is known to be met, and the products. Between aggregators, these follow all parts of an answer.
     #[serde(skip)]
     pub confirmed: [bool; 2],
+    /// They follow the parts too. An owner of release 0.5.1 has none.
+    #[serde(skip)]
+    pub marked_loads: Option<Vec<MarkedLoad>>,
 }
 
 impl Response {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use nordlicht_api::reply::{FeederFrequency, FeederOrder, UNSETTLED_LOG_WINDOWS, activation};
 use nordlicht_core::frequency::AGREE_MHZ;
-use nordlicht_core::{Totals, lock};
+use nordlicht_core::{ClusterTime, Totals, lock};
 use nordlicht_wire::Window;
 
 use crate::cluster::reports::FRESH;
@@ -43,6 +43,7 @@ impl RegionView {
             dispatch_missed: verdicts[0] == Verdict::Missed,
             products_missed: verdicts[1] == Verdict::Missed,
             confirmed: verdicts.map(|it| it == Verdict::Met),
+            marked_loads: Some(self.marked_loads(commands_stale)),
             partial_feeders: self.enrolled.all_at(window).enumerate().filter(is_partial).count(),
         }
     }
@@ -53,24 +54,14 @@ impl RegionView {
         ago.all(|ago| self.is_logged(self.time.window().minus(ago)))
     }
 
-    /// Whether more devices have surely not followed than have, in each of the last windows, though none was told not to.
-    /// Late readings are no evidence against them, and nor are carried ones if no slow meter offers any reserve.
+    /// Whether most of the headroom that is heard has followed no command for a second, though none was told not to.
+    /// It goes by watts, so devices that only report count for nothing, and slow meters count in full.
     fn is_not_following(&self) -> bool {
-        let are_steered = self.standing.abstaining.up_w + self.standing.abstaining.down_w > 0;
-        let falls_short = |row: &Row| {
-            let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
-            let (following, idle) = cells.fold((0, 0), |(following, idle), cell| {
-                let devices = if are_steered { cell.devices.into() } else { cell.devices_in_median() };
-                let heard = u64::from(cell.eighths).min(8 * devices);
-                let own = u64::from(cell.breakdown.mode_eighths[0]);
-                (following + own, idle + heard.saturating_sub(own))
-            });
-            following < idle
-        };
+        let has_lasted = |since: ClusterTime| since.window().plus(LASTING) <= self.time.window();
         let since =
             (self.current.minus(LASTING).0..=self.time.window().0).filter_map(|at| self.held(Window(at)));
         let was_disarmed = since.flat_map(|row| &row.commands).any(|it| it.classes == 0);
-        !was_disarmed && self.last_rows().all(|row| row.is_some_and(falls_short))
+        !was_disarmed && self.loads.idle_since.is_some_and(has_lasted)
     }
 
     /// The feeders whose median has been far from their region's in each of the last windows.

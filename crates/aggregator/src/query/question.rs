@@ -86,18 +86,22 @@ impl Part {
 /// In the order of the query's regions.
 pub type Parts = Vec<Result<Part, String>>;
 
-/// What release 0.5.0 doesn't know comes last, where it doesn't look.
+/// What earlier releases don't know comes last, where they don't look.
 pub fn encode_parts(parts: &Parts) -> Vec<u8> {
-    let confirmed = parts.iter().flatten().filter_map(|part| Some(part.response.as_ref()?.confirmed));
-    postcard::to_stdvec(&(parts, Vec::from_iter(confirmed))).expect("answers encode")
+    let responses = parts.iter().flatten().filter_map(|part| part.response.as_ref());
+    let (confirmed, marked): (Vec<_>, Vec<_>) = responses.map(|it| (it.confirmed, &it.marked_loads)).unzip();
+    postcard::to_stdvec(&(parts, confirmed, marked)).expect("answers encode")
 }
 
 /// Empty if they can't be read.
 pub fn decode_parts(bytes: &[u8]) -> Parts {
     let (mut parts, rest): (Parts, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
-    let confirmed: Vec<[bool; 2]> = postcard::from_bytes(rest).unwrap_or_default();
+    let (confirmed, rest): (Vec<[bool; 2]>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+    let mut marked = postcard::from_bytes::<Vec<_>>(rest).unwrap_or_default().into_iter();
     let responses = parts.iter_mut().flatten().filter_map(|part| part.response.as_mut());
-    responses.zip(confirmed).for_each(|(response, confirmed)| response.confirmed = confirmed);
+    for (response, confirmed) in responses.zip(confirmed) {
+        (response.confirmed, response.marked_loads) = (confirmed, marked.next().flatten());
+    }
     parts
 }
 

@@ -99,6 +99,7 @@ impl View {
             disagreeing_feeders,
             limited_feeders,
             standing,
+            marked_loads,
             ..
         } = response.unwrap_or_default();
         let settings = &self.map.settings;
@@ -123,6 +124,7 @@ impl View {
             disagreeing_feeders,
             limited_feeders,
             capped_feeders: standing.capped,
+            marked_loads,
             dispatch,
             dispatch_missed: verdict == Some(Some(Verdict::Missed)),
             dispatch_unconfirmed: verdict == Some(Some(Verdict::Unconfirmed)),

@@ -6,6 +6,7 @@ mod disks;
 mod finality;
 mod gaps;
 mod history;
+mod loads;
 mod owners;
 mod power;
 mod shortfalls;

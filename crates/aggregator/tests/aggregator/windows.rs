@@ -10,7 +10,6 @@ use nordlicht_aggregator::query::Question;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
-use nordlicht_core::frequency::Spread;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, MemberMessage, Reached, Report};
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, NodeInfo, Role, Roster, Totals};
@@ -47,31 +46,6 @@ fn nor_is_it_current_sooner_when_each_fast_device_has_only_its_first_reading_in(
         for region in world.current(0, Scope::Regions).unwrap() {
             assert_eq!((region.revision, region.window()), (8 * region.enrolled, world.window().minus(3)));
         }
-    }
-}
-
-#[test]
-fn a_region_is_not_called_disobedient_for_readings_that_are_late_or_carried() {
-    // Each device has sent two of its eight readings. Or six of the ten readings are carried.
-    let (late, carried) = ((20, 20, 20), (10, 80, 4));
-    for ((readings, eighths, new), following_eighths, slow_w, not_following) in [
-        (late, 20, 0, false),
-        (late, 8, 0, true),
-        (carried, 32, 0, false),
-        (carried, 8, 0, true),
-        (carried, 32, 1000, true),
-    ] {
-        let mut world = world();
-        (world.reporting, world.holder, world.standing.abstaining.up_w) = ([0; 4], Some(0), slow_w);
-        let mut totals = Totals { readings, devices: 10, eighths, ..Totals::default() };
-        totals.breakdown.spread = Spread::of_new(&vec![50_000; new], readings);
-        totals.breakdown.mode_eighths[0] = following_eighths;
-        for _ in 0..15 {
-            world.publish_totals(1, world.window().minus(1), totals);
-            world.run_s(0.2);
-        }
-        let view = world.view(0);
-        assert_eq!(view.served(1).unwrap().response(view.current).not_following, not_following);
     }
 }
 

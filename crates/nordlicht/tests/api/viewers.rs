@@ -78,4 +78,20 @@ fn a_viewer_gets_no_stored_energy_no_limited_feeder_and_no_exact_shortfall() {
         metrics.lines().any(has_count).then_some(metrics)
     });
     assert!(metrics.contains("region_endurance_low") && !metrics.contains("_joules"));
+
+    // A stop ends the relief, and not the marks.
+    cluster.run("emergency-stop");
+    get("/v1/regions/0", &analyst, |it| {
+        it["armed"] == false && it["marked_loads"][0]["mark"] == "overloaded"
+    });
+    let region =
+        get("/v1/regions/0", &viewer, |it| it["withheld_feeders"]["marked"]["overloaded"].as_u64() > Some(0));
+    assert_eq!(region["marked_loads"], Value::Array(Vec::new()));
+    eventually("the mark in the status and the metrics", || {
+        let is_raised = |line: &str| {
+            line.contains(r#"_marked_loads{region="0",mark="overloaded"}"#) && !line.ends_with(" 0")
+        };
+        let is_counted = cluster.http("GET /metrics", &viewer).1.lines().any(is_raised);
+        (is_counted && cluster.run("status").contains("Region 0: OVERLOADED feeders ")).then_some(())
+    });
 }
