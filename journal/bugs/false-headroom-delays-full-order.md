@@ -13,4 +13,6 @@
 **Tried:** no patience for the first 17% of the limit. The full order then came within 2 s, but devices that hide their wait were driven down to 25% of the limit, where `those_that_do_not_say_that_they_wait_overshoot_once` allows 30%.
 It would also help only where the false headroom is about that small.
 
+**Mark:** Meanwhile the feeder is [marked as overloaded](../feeders-at-risk.md). The test demands that.
+
 **Tests:** `empty_batteries_get_the_full_order_promptly`, whose new run was seen to fail without the fix, and `known_false_headroom_delays_full_order`.

@@ -1,6 +1,6 @@
 # loops-miss-rarely
 
-**Open in part. Found by** the seeded model of both loops, with more seeds than CI plays.
+**Fixed.** What is left is an assumption, and is marked. **Found by** the seeded model of both loops, with more seeds than CI plays.
 
 **Shows:** of the first 5,000 seeds, 4 miss a dispatch by 5 to 9% for some seconds. In 1 an overload lasts 2.3 s, and in 2 a feeder gets up to 22% of its limit more relief than it needs. The first 1,000 gate CI.
 Which seeds fail changes with any change of timing.
@@ -43,4 +43,5 @@ Taking them to be like the others made 47 of those seeds miss.
 
 **Left:** the error of such a feeder's own claims. No message depends on what its devices give, so no controller can correct it. The dispatch shows as unconfirmed.
 
-**Tests:** the four seeds in `it_does_so_beside_a_feeder_of_which_hardly_any_are_heard`, and `weak_devices_are_made_up_for_beside_a_feeder_that_nobody_hears`. They were seen to fail without the fix. `known_loops_miss_rarely` now has what is left.
+**Tests:** the four seeds in `it_does_so_beside_a_feeder_of_which_hardly_any_are_heard`, and `weak_devices_are_made_up_for_beside_a_feeder_that_nobody_hears`. They were seen to fail without the fix.
+`a_dispatch_beside_an_unheard_feeder_is_never_too_much_whether_its_devices_are_weak_or_not` plays both worlds of what is left. The aggregator's `no_power_that_is_given_is_called_missed_and_none_that_lacks_goes_unmarked` has the mark.

@@ -1,12 +1,12 @@
 # mixed-outages-misjudge-demand
 
-**Open in part. Found by** a seeded model of [three](unseen-load-erased-by-another.md) [other](unacked-devices-hide-offline-load.md) [bugs](ticketless-devices-hide-rising-demand.md).
+**Fixed. Found by** a seeded model of [three](unseen-load-erased-by-another.md) [other](unacked-devices-hide-offline-load.md) [bugs](ticketless-devices-hide-rising-demand.md).
 
 **Shows:** a feeder has four unlike sites, each with up to 40% of its limit. Each loses its link, its gateway or its relays at its own time. The feeder can then stay overloaded, or be held too low, until they are back.
 
 **Cause:** a load and the census are sums. The controller pairs their devices by number, so a small site can be taken for a large one.
 
-**Fix:** hellos now give a floor for what a load lacks, within the census' total. That is `Turnout::overlooked_w`.
+**First fix:** hellos gave a floor for what a load lacks, within the census' total. That was `Turnout::overlooked_w`.
 
 | Feeders that for over 4 s are | Over 103% | Under 85% | Neither, within 3 s |
 |---|---|---|---|
@@ -21,6 +21,7 @@ While a feeder has devices without tickets and others without acks, a fall of th
 | Taking the ticketless devices out of the silent ones, before hellos replace those | One that the gateway hears passes for a silent one. 38 of the 1,215 were held too low, and 9 of all were overloaded for longer |
 | The floor whenever any device lacks acks | Old hellos of the others moved a relief by up to 61% of the limit, in `and_so_does_a_relief_even_if_the_slow_ones_feed_in` |
 
-**What could end it:** a list of seats in place of the sums, so that gateways and relays speak of the same devices. That changes both messages, and their cost would grow with the devices. It was not built.
+**What ended it:** the gateway [joins both sources by seat](../join-by-seat.md), and [the controller's guesses are gone](../joined-steering.md), that fix among them. Controllers still get only sums.
+Of the 200 fresh feeders, none stays overloaded. At most 9 are held too low, and all of those are marked. Nearly all have an offline site that fed in, and may have tripped.
 
-**Test:** `known_mixed_outages_misjudge_demand`.
+**Test:** `no_mix_of_outages_keeps_a_feeder_overloaded_or_holds_it_low_unmarked`. Before, 7 of its feeders stayed overloaded.

@@ -34,4 +34,6 @@ With seed 13941, three quarters of the readings are lost just as the limit is pa
 
 The overloads came back in turns, so their total fell by only a quarter. Nothing shows when a rise will end, and an order must be given a wait before that.
 
+**Mark:** While it lasts, the feeder is [marked as overloaded](../feeders-at-risk.md). The test demands that.
+
 **Tests:** `an_overload_ends_although_the_demand_goes_on_rising`, and ten seeds in `so_it_is_while_its_demand_outruns_each_round_of_relief`. Those runs were seen to fail without the fix. `known_overload_ends_late_rarely` has the devices that wait.

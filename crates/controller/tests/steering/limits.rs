@@ -1,7 +1,7 @@
 use nordlicht_wire::Class;
 
 use crate::model::{
-    ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Region, TICK_S, Trace, USUAL, alike, make,
+    ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Moment, Region, TICK_S, Trace, USUAL, alike, make,
 };
 
 const LIMIT_W: f64 = 4e6;
@@ -220,7 +220,9 @@ fn empty_batteries_get_the_full_order_promptly() {
 #[test]
 #[ignore = "known issue"]
 fn known_false_headroom_delays_full_order() {
-    let over_s = overloaded(&batteries(1.0, Some(3000.0)), 1.025).run(20.0).over_limit_s();
+    let trace = overloaded(&batteries(1.0, Some(3000.0)), 1.025).run(20.0);
+    let (over_s, unmarked_s) = (trace.over_limit_s(), trace.unmarked_s(LIMIT_W, 0.0..20.0, |it| it > 1.02));
+    assert!(unmarked_s < 0.4, "it goes unmarked for {unmarked_s:.2} s");
     assert!(over_s < 3.7, "it has got worse: {over_s:.2} s");
     assert!(
         over_s <= 2.0,
@@ -498,7 +500,12 @@ fn an_overload_ends_although_the_demand_goes_on_rising() {
 #[test]
 #[ignore = "known issue"]
 fn known_overload_ends_late_rarely() {
-    let over_s = rising_against_a_push(&[Make { dead_s: 1.0, ..BATTERIES }], 2.0, 8.0).over_limit_s();
+    let trace = rising_against_a_push(&[Make { dead_s: 1.0, ..BATTERIES }], 2.0, 8.0);
+    let is_unmarked =
+        |it: &&Moment| it.loads[0] > 1.02 && !it.range.is_some_and(|it| it.is_beyond(1_000_000));
+    let (over_s, unmarked_s) =
+        (trace.over_limit_s(), trace.0.iter().filter(is_unmarked).count() as f64 * TICK_S);
+    assert!(unmarked_s < 0.4, "it goes unmarked for {unmarked_s:.2} s");
     assert!(over_s < 6.0, "it has got worse: {over_s:.1} s");
     assert!(over_s < 3.0, "known issue: devices that wait 1 s trail a rising demand for {over_s:.1} s");
 }
@@ -522,7 +529,6 @@ fn a_demand_that_moves_in_waves_is_followed_while_nobody_is_heard() {
             region.run(60.0).over_limit_s()
         };
         let over_s = (0..53).map(longest_s).fold(0.0, f64::max);
-        println!("WAVES {share} {unheard} {over_s}");
         assert!(over_s < 2.0, "{over_s:.2} s at {share}, with {unheard} unheard");
     }
 }
