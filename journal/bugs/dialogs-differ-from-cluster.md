@@ -14,4 +14,4 @@
 | `1.000` was read as 1 | Refused like `1,000`. So is `1.125`, which must be written `1.1250` |
 | A double click with a file gave two orders | One. Both clicks came while the file was read, and both then waited for the one dialog |
 
-**Tests:** `dialogs.test.js` has each row, in Chromium. `confirmations.rs` has the coordinators' rule.
+**Tests:** `dialogs.test.js` has each row, in Chromium. `confirmations.rs` has the coordinators' rule, and the case `preview-outlasts-restore` a restore.

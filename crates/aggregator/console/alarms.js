@@ -173,6 +173,8 @@ export class Alarms {
       .sort((a, b) => b.share - a.share)
       .map(({ id, share }) => `${id} at ${(share * 100).toFixed(0)}%`);
     if (over.length) this.#raise("grave", `OVER LIMIT: ${some("feeder", over)}.`);
+    this.#marked(status, "overloaded", "grave", "OVERLOADED");
+    this.#marked(status, "at_risk", "warning", "AT RISK OF OVERLOAD");
     const apart = status.regions.flatMap((region) => region.disagreeing_feeders);
     const hertz = apart.map((it) => `${it.feeder} at ${it.median_hz.toFixed(2)} Hz`);
     if (apart.length) this.#raise("warning", `FREQUENCY DISAGREES: ${some("feeder", hertz)}.`);
@@ -187,6 +189,18 @@ export class Alarms {
       0,
     );
     this.#regions(status, "warning", "HELD WITHIN LIMIT", (it) => Boolean(it.withheld_feeders?.limited));
+  }
+
+  /**
+   * The feeders whose load the cluster has marked. A viewer is told only their regions.
+   * @param {Status} status @param {LoadMark} mark @param {string} kind @param {string} title
+   */
+  #marked(status, mark, kind, title) {
+    const loads = status.regions.flatMap((region) => region.marked_loads ?? []);
+    const lasting = loads.filter((it) => it.mark === mark && this.#lasts(`${mark} ${it.feeder}`, true));
+    const feeders = lasting.map((it) => it.feeder);
+    if (feeders.length) this.#raise(kind, `${title}: ${some("feeder", feeders)}.`);
+    this.#regions(status, kind, title, (it) => Boolean(it.withheld_feeders?.marked?.[mark]));
   }
 
   /** @param {Status} status @param {string} kind @param {string} title @param {(region: Region) => boolean} test */

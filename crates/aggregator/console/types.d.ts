@@ -29,6 +29,8 @@ interface Total extends Aggregate {
   asked_coverage: number | null;
 }
 
+type LoadMark = "overloaded" | "at_risk" | "in_doubt" | "unknown";
+
 interface Region extends Aggregate {
   epoch: number;
   controller: number | null;
@@ -57,7 +59,13 @@ interface Region extends Aggregate {
   commands_stale: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
   capped_feeders: number[];
-  withheld_feeders: { disagreeing: number; limited: number; capped: number } | null;
+  marked_loads: { feeder: number; mark: LoadMark }[] | null;
+  withheld_feeders: {
+    disagreeing: number;
+    limited: number;
+    capped: number;
+    marked: Record<LoadMark, number>;
+  } | null;
   dispatch_missed: boolean;
   dispatch_unconfirmed: boolean;
   limited_feeders: { feeder: number }[];

@@ -198,6 +198,18 @@ test("a missed dispatch and capped feeders show in the banner and in their rows"
   await finish(page, "missed");
 });
 
+test("overloaded feeders and those at risk raise alarms, by region where they are withheld", async () => {
+  const page = await openAs("operator");
+  await alter(page, "status", ({ regions }) => {
+    regions[1].marked_loads = ["overloaded", "at_risk", "in_doubt"].map((mark, feeder) => ({ feeder, mark }));
+    regions[2].withheld_feeders = { marked: { overloaded: 1 } };
+  });
+  for (const place of ["feeder 0.", "region 2."])
+    await alarm(page, `OVERLOADED: ${place}`, ".grave").waitFor();
+  await alarm(page, "AT RISK OF OVERLOAD: feeder 1.").waitFor();
+  await finish(page, "overloaded");
+});
+
 test("megawatts always come with the share that they are known for", async () => {
   const page = await openSpied();
   const known = (change) => (reply) =>
