@@ -11,6 +11,7 @@ use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
 
+use crate::caveats::Caveats;
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
@@ -110,16 +111,16 @@ impl Command {
 }
 
 impl Options {
-    /// `fill` returns its warnings.
     fn export<T>(
         &self,
         what: &str,
         table: Table<T>,
         step: Step,
-        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<Vec<String>>,
+        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
     ) -> Result<()> {
-        let output = Output::create(&self.out, table)?;
-        let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
+        let caveats = Caveats::default();
+        let output = Output::create(&self.out, table, caveats.clone())?;
+        let (client, mut selection) = self.source.select(&self.region, &self.feeder, caveats)?;
         selection.prepare_export(step)?;
         selection.settle(&client, &self.region, &self.feeder)?;
 
@@ -127,10 +128,10 @@ impl Options {
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         bar.set_message(format!("Exporting {what}"));
         bar.enable_steady_tick(Duration::from_millis(200));
-        let warnings = fill(&client, &selection, &output, &bar)?;
+        fill(&client, &selection, &output, &bar)?;
         let rows = output.finish()?;
         bar.finish_and_clear();
-        warnings.iter().for_each(|warning| eprintln!("{warning}"));
+        selection.caveats.print();
         println!(
             "Wrote {} {what} from {} to {} to {} in {:.1} s",
             HumanCount(rows),

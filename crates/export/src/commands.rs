@@ -9,31 +9,31 @@ use nordlicht_api::reply::{Command, Gap, GapCause, Step};
 use nordlicht_core::ranges::merged;
 use nordlicht_wire::{RegionId, Window};
 
+use crate::caveats::Caveat;
 use crate::history::each_page;
 use crate::omissions::span;
 use crate::output::Output;
 use crate::retry::{Doubt, retry};
 use crate::selection::Selection;
 
-/// Returns its warnings.
 pub fn export(
     client: &Client,
     selection: &Selection,
     output: &Output<Command>,
     bar: &ProgressBar,
-) -> Result<Vec<String>> {
+) -> Result<()> {
     let mut batch = output.batch();
-    let warnings = each_command(client, selection, bar, |command| batch.push(command))?;
-    batch.flush().map(|()| warnings)
+    each_command(client, selection, bar, |command| batch.push(command))?;
+    batch.flush()
 }
 
-/// In the order of time. Returns its warnings.
+/// In the order of time. Returns the times in which commands may be missing, which are a caveat too.
 pub fn each_command(
     client: &Client,
     selection: &Selection,
     bar: &ProgressBar,
     mut take: impl FnMut(Command) -> Result<()>,
-) -> Result<Vec<String>> {
+) -> Result<Vec<(u64, u64)>> {
     let addressed = |command: &Command| {
         let mut feeders =
             selection.feeders.iter().filter(|&&feeder| selection.region_of(feeder) == command.region);
@@ -62,16 +62,20 @@ pub fn each_command(
             gaps = all;
             Ok(page)
         })?;
+        if !gaps.is_empty() {
+            selection.caveats.mark(Caveat::CommandsMissing);
+        }
         for command in page.commands.into_iter().filter(addressed) {
             take(command)?;
         }
         Ok(page.next)
     })?;
-    let warning = |&(start, end): &(u64, u64)| {
+    if let Some(&(start, end)) = gaps.last() {
         let what = "commands may be missing where the cluster was off or a controller died";
-        format!("warning: {what}. Gaps: {}, the last {}", gaps.len(), span(start..end))
-    };
-    Ok(gaps.last().map(warning).into_iter().collect())
+        let line = format!("{what}. Gaps: {}, the last {}", gaps.len(), span(start..end));
+        selection.caveats.warn(Caveat::CommandsMissing, &line);
+    }
+    Ok(gaps)
 }
 
 /// Whether devices may have been heard in a gap, other than in its last minute after a time without any: a

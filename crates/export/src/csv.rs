@@ -5,13 +5,16 @@ use std::io::Write;
 use anyhow::Result;
 use nordlicht_api::moment;
 
+use crate::caveats::Caveats;
 use crate::table::{Getter, Table};
 
-pub fn header<T>(table: Table<T>) -> String {
-    table.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(",") + "\n"
+/// A file without rows has its `caveats` in the name of their column.
+pub fn header<T>(table: Table<T>, caveats: Option<&str>) -> String {
+    let names: String = table.iter().flat_map(|(name, _)| [name, ","]).collect();
+    format!("{names}{}{}\n", Caveats::NAME, caveats.map(|words| format!(": {words}")).unwrap_or_default())
 }
 
-pub fn encode<T>(table: Table<T>, records: &[T]) -> Result<Vec<u8>> {
+pub fn encode<T>(table: Table<T>, records: &[T], caveats: Option<&str>) -> Result<Vec<u8>> {
     let (mut out, mut digits, mut clock) = (Vec::new(), itoa::Buffer::new(), Clock::default());
     for record in records {
         for (_, getter) in table {
@@ -26,7 +29,7 @@ pub fn encode<T>(table: Table<T>, records: &[T]) -> Result<Vec<u8>> {
             }
             out.push(b',');
         }
-        out.pop();
+        out.extend_from_slice(caveats.unwrap_or_default().as_bytes());
         out.push(b'\n');
     }
     Ok(out)

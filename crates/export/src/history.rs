@@ -6,29 +6,29 @@ use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_wire::Window;
 
+use crate::caveats::Caveat;
 use crate::omissions::{Omissions, require_whole};
 use crate::output::Output;
 use crate::retry::retry;
 use crate::selection::Selection;
 use crate::table;
 
-/// Returns its warnings.
 pub fn windows(
     client: &Client,
     selection: &Selection,
     (scope, step): (Scope, Step),
     output: &Output<table::Window>,
     bar: &ProgressBar,
-) -> Result<Vec<String>> {
+) -> Result<()> {
     let mut batch = output.batch();
-    let omissions = each_window(client, selection, (scope, step), bar, |aggregate| {
+    each_window(client, selection, (scope, step), bar, |aggregate| {
         let region = if scope == Scope::Regions { aggregate.id } else { selection.region_of(aggregate.id) };
         batch.push(table::Window { aggregate, region })
     })?;
-    batch.flush().map(|()| omissions.warnings())
+    batch.flush()
 }
 
-/// The selection's range must begin and end with windows of `step`.
+/// The selection's range must begin and end with windows of `step`. The omissions become its caveats.
 pub fn each_window(
     client: &Client,
     selection: &Selection,
@@ -37,6 +37,7 @@ pub fn each_window(
     mut take: impl FnMut(Aggregate) -> Result<()>,
 ) -> Result<Omissions> {
     let (regions, mut omissions) = (selection.regions(), Omissions::default());
+    let mut late = 0;
     let (whose, asked, wanted) = match scope {
         Scope::Regions => ("region", &regions[..], &regions),
         Scope::Feeders => ("feeder", selection.feeder_ids(), &selection.feeders),
@@ -54,9 +55,16 @@ pub fn each_window(
             Ok(page)
         })?;
         omissions.add(page.windows.iter(), &page.gaps);
+        omissions.mark(&selection.caveats);
+        late += page.windows.iter().filter(|window| window.late).count();
         page.windows.into_iter().try_for_each(&mut take)?;
         Ok(page.next)
     })?;
+    omissions.explain(&selection.caveats);
+    if late > 0 {
+        let why = "readings of their time turned up after they were closed, and are not counted";
+        selection.caveats.warn(Caveat::Late, &format!("{late} windows are `late`: {why}"));
+    }
     Ok(omissions)
 }
 

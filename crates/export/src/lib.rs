@@ -3,6 +3,7 @@
 #[macro_use(eprintln, println)]
 extern crate nordlicht_runtime;
 
+mod caveats;
 pub mod cli;
 mod commands;
 mod csv;

@@ -1,4 +1,4 @@
-//! What an export or a report can't vouch for. It fails on that, or with `--allow-missing` warns of it.
+//! What an export or a report can't vouch for. A lack fails the export, unless `--allow-missing` makes it a caveat.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use nordlicht_api::moment;
 use nordlicht_api::reply::{Aggregate, Gap, GapCause, StaleCause};
 use nordlicht_core::ranges::merged;
 
+use crate::caveats::{Caveat, Caveats};
 use crate::retry::Doubt;
 
 const REMEDY: &str = "Give another range, or --allow-missing to write the rest";
@@ -20,6 +21,10 @@ pub struct Omissions {
     stale: u64,
     /// Those that are whole, but may have the wrong date. They fail nothing.
     time_unsure: u64,
+    /// Windows to which devices may still add readings.
+    not_final: u64,
+    /// The devices that those windows lack, counted once for each window.
+    pub unheard: u64,
 }
 
 pub fn span(Range { start, end }: Range<u64>) -> String {
@@ -64,6 +69,10 @@ impl Omissions {
         for window in windows {
             self.stale += u64::from(window.stale);
             self.time_unsure += u64::from(window.time_unsure);
+            if !window.is_final {
+                self.not_final += 1;
+                self.unheard += window.enrolled.saturating_sub(window.devices);
+            }
         }
         for gap in gaps {
             match self.gaps.iter_mut().rfind(|last| last.region == gap.region) {
@@ -76,28 +85,62 @@ impl Omissions {
     pub fn join(&mut self, other: Self) {
         self.stale += other.stale;
         self.time_unsure += other.time_unsure;
+        self.not_final += other.not_final;
+        self.unheard += other.unheard;
         self.gaps.extend(other.gaps);
     }
 
-    /// One line for each cause.
-    pub fn warnings(&self) -> Vec<String> {
-        let of_cause = |cause| {
-            let times = merged(self.gaps.iter().filter(|it| it.cause == cause).map(|it| (it.from, it.to)));
-            let (&(from, to), level) =
-                (times.last()?, if cause == GapCause::Off { "note" } else { "warning" });
-            let (why, count, last) = (explain(cause), times.len(), span(from..to));
-            Some(format!("{level}: windows are left out, since {why}. Gaps: {count}, the last {last}"))
-        };
-        let marks = [
-            (self.stale, "`stale`: more may be saved than any aggregator has counted"),
-            (self.time_unsure, "`time_unsure`: they and their readings may have the wrong dates"),
+    /// Marks the rows that are written from now on.
+    pub fn mark(&self, caveats: &Caveats) {
+        let counts = [
+            (self.not_final, Caveat::NotFinal),
+            (self.stale, Caveat::Stale),
+            (self.time_unsure, Caveat::TimeUnsure),
         ];
-        let marks = marks.into_iter().filter(|(count, _)| *count > 0);
-        [GapCause::Off, GapCause::Deleted, GapCause::Unknown]
-            .into_iter()
-            .filter_map(of_cause)
-            .chain(marks.map(|(count, what)| format!("warning: {} windows are {what}", HumanCount(count))))
-            .collect()
+        let of_windows = counts.into_iter().filter(|(count, _)| *count > 0).map(|(_, caveat)| caveat);
+        let of_gaps = self.gaps.iter().filter_map(|gap| caveat_of(gap.cause));
+        of_windows.chain(of_gaps).for_each(|caveat| caveats.mark(caveat));
+    }
+
+    /// Adds one line for each cause.
+    pub fn explain(&self, caveats: &Caveats) {
+        self.mark(caveats);
+        for cause in [GapCause::Off, GapCause::Deleted, GapCause::Unknown] {
+            let times = merged(self.gaps.iter().filter(|it| it.cause == cause).map(|it| (it.from, it.to)));
+            let Some(&(from, to)) = times.last() else { continue };
+            let (why, count, last) = (explain(cause), times.len(), span(from..to));
+            let line = format!("windows are left out, since {why}. Gaps: {count}, the last {last}");
+            match caveat_of(cause) {
+                Some(caveat) => caveats.warn(caveat, &line),
+                None => caveats.note(&line),
+            }
+        }
+        for (count, caveat, what) in [
+            (self.stale, Caveat::Stale, "`stale`: more may be saved than any aggregator has counted"),
+            (
+                self.time_unsure,
+                Caveat::TimeUnsure,
+                "`time_unsure`: they and their readings may have the wrong dates",
+            ),
+        ] {
+            if count > 0 {
+                caveats.warn(caveat, &format!("{} windows are {what}", HumanCount(count)));
+            }
+        }
+        if self.not_final > 0 {
+            caveats.note(&format!(
+                "{} windows are not `final`, so devices may still add readings. That ends within half an hour",
+                HumanCount(self.not_final)
+            ));
+        }
+    }
+}
+
+fn caveat_of(cause: GapCause) -> Option<Caveat> {
+    match cause {
+        GapCause::Off => None,
+        GapCause::Deleted => Some(Caveat::Deleted),
+        GapCause::Unknown => Some(Caveat::Missing),
     }
 }
 

@@ -1,15 +1,19 @@
 //! The file being written. It gets its name only once it is whole and synced.
+//!
+//! Each row ends with the caveats that were known when it was written. The last row is held back, and so has them all.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use ::parquet::file::metadata::KeyValue;
 use ::parquet::file::writer::SerializedFileWriter;
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::{NamedTempFile, TempPath};
 
+use crate::caveats::Caveats;
 use crate::table::Table;
 use crate::{csv, parquet, partial};
 
@@ -31,10 +35,12 @@ pub struct Output<T: 'static> {
     partial: TempPath,
     path: PathBuf,
     rows: AtomicU64,
+    caveats: Caveats,
+    held_back: Mutex<Option<T>>,
 }
 
 impl<T> Output<T> {
-    pub fn create(path: &Path, table: Table<T>) -> Result<Self> {
+    pub fn create(path: &Path, table: Table<T>, caveats: Caveats) -> Result<Self> {
         let is_csv = match path.extension().map(|extension| extension.to_ascii_lowercase()) {
             Some(extension) if extension == "csv" => true,
             Some(extension) if extension == "parquet" => false,
@@ -45,7 +51,7 @@ impl<T> Output<T> {
             .map(NamedTempFile::into_parts)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let sink = if is_csv {
-            file.write_all(csv::header(table).as_bytes())
+            file.write_all(csv::header(table, None).as_bytes())
                 .with_context(|| format!("cannot write {}", path.display()))?;
             Sink::Csv(Mutex::new(file))
         } else {
@@ -53,7 +59,8 @@ impl<T> Output<T> {
             let writer = layout.start(file)?;
             Sink::Parquet(layout, Box::new(Mutex::new(writer)))
         };
-        Ok(Self { table, sink, partial, path: path.to_owned(), rows: AtomicU64::new(0) })
+        let (rows, held_back) = Default::default();
+        Ok(Self { table, sink, partial, path: path.to_owned(), rows, caveats, held_back })
     }
 
     pub fn batch(&self) -> Batch<'_, T> {
@@ -62,13 +69,15 @@ impl<T> Output<T> {
     }
 
     fn write(&self, records: &[T]) -> Result<()> {
+        let caveats = self.caveats.words();
         match &self.sink {
+            _ if records.is_empty() => {}
             Sink::Csv(file) => {
-                let text = csv::encode(self.table, records)?;
+                let text = csv::encode(self.table, records, caveats.as_deref())?;
                 file.lock().expect(POISONED).write_all(&text)?;
             }
             Sink::Parquet(layout, file) => {
-                let group = layout.encode(self.table, records)?;
+                let group = layout.encode(self.table, records, caveats.as_deref())?;
                 group.append_to(&mut file.lock().expect(POISONED))?;
             }
         }
@@ -78,11 +87,27 @@ impl<T> Output<T> {
 
     /// Returns the number of rows.
     pub fn finish(self) -> Result<u64> {
-        let Self { sink, partial, path, rows, .. } = self;
+        let last = self.held_back.lock().expect(POISONED).take();
+        self.write(last.as_slice()).with_context(|| format!("cannot write {}", self.path.display()))?;
+        let Self { table, sink, partial, path, rows, caveats, .. } = self;
         let finish = || {
             let file = match sink {
-                Sink::Csv(file) => file.into_inner().expect(POISONED),
-                Sink::Parquet(_, file) => file.into_inner().expect(POISONED).into_inner()?,
+                Sink::Csv(file) => {
+                    let mut file = file.into_inner().expect(POISONED);
+                    if last.is_none() {
+                        file.rewind()?;
+                        file.write_all(csv::header(table, caveats.words().as_deref()).as_bytes())?;
+                    }
+                    file
+                }
+                Sink::Parquet(_, file) => {
+                    let mut file = file.into_inner().expect(POISONED);
+                    if let Some(words) = caveats.words() {
+                        let text = [vec![words], caveats.lines()].concat().join("\n");
+                        file.append_key_value_metadata(KeyValue::new(Caveats::NAME.into(), text));
+                    }
+                    file.into_inner()?
+                }
             };
             file.sync_all()?;
             partial.persist(&path)?;
@@ -107,8 +132,10 @@ impl<T> Batch<'_, T> {
     }
 
     pub fn flush(&mut self) -> Result<()> {
-        if !self.records.is_empty() {
+        if let Some(last) = self.records.pop() {
             let output = self.output;
+            let earlier = output.held_back.lock().expect(POISONED).replace(last);
+            self.records.splice(..0, earlier);
             output.write(&self.records).with_context(|| format!("cannot write {}", output.path.display()))?;
             self.records.clear();
         }
@@ -118,10 +145,11 @@ impl<T> Batch<'_, T> {
 
 #[cfg(test)]
 mod tests {
-    use ::parquet::file::reader::SerializedFileReader;
+    use ::parquet::file::reader::{FileReader, SerializedFileReader};
     use ::parquet::record::Field;
 
     use super::*;
+    use crate::caveats::Caveat;
     use crate::table::Getter::{Flag, Int, Long, Real, Time, Word};
 
     const TABLE: Table<i32> = &[
@@ -134,7 +162,7 @@ mod tests {
     ];
 
     fn write(path: &Path, rows: i32) -> Output<i32> {
-        let output = Output::create(path, TABLE).unwrap();
+        let output = Output::create(path, TABLE, Caveats::default()).unwrap();
         let mut batch = output.batch();
         (0..rows).for_each(|n| batch.push(n).unwrap());
         batch.flush().unwrap();
@@ -146,10 +174,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("out.CSV");
         assert_eq!(write(&path, 3).finish().unwrap(), 3);
-        let expected = "time,int,long,real,flag,word\n\
-                        2027-01-04T17:59:59.998Z,0,0,0.0,false,even\n\
-                        2027-01-04T17:59:59.999Z,-1,4294967296,,true,odd\n\
-                        2027-01-04T18:00:00.000Z,-2,8589934592,0.5,false,even\n";
+        let expected = "time,int,long,real,flag,word,caveats\n\
+                        2027-01-04T17:59:59.998Z,0,0,0.0,false,even,\n\
+                        2027-01-04T17:59:59.999Z,-1,4294967296,,true,odd,\n\
+                        2027-01-04T18:00:00.000Z,-2,8589934592,0.5,false,even,\n";
         assert_eq!(std::fs::read_to_string(path).unwrap(), expected);
     }
 
@@ -168,11 +196,37 @@ mod tests {
                     if n == 1 { Field::Null } else { Field::Double(f64::from(n) / 4.0) },
                     Field::Bool(n == 1),
                     Field::Str(["even", "odd"][n as usize % 2].into()),
+                    Field::Null,
                 ];
                 assert!(row.unwrap().get_column_iter().map(|column| column.1).eq(&expected), "row {n}");
                 n += 1;
             }
             assert_eq!(n, rows);
+        }
+    }
+
+    #[test]
+    fn a_caveat_that_is_found_after_the_last_row_is_in_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        for rows in [0, 1, 3] {
+            let [csv, parquet] = ["out.csv", "out.parquet"].map(|name| folder.path().join(name));
+            for path in [&csv, &parquet] {
+                let output = write(path, rows);
+                output.caveats.warn(Caveat::Missing, "a gateway is lost");
+                output.caveats.mark(Caveat::NotFinal);
+                assert_eq!(output.finish().unwrap(), rows as u64);
+            }
+            let text = std::fs::read_to_string(csv).unwrap();
+            assert!(
+                text.ends_with("not_final missing\n") && text.lines().count() == rows as usize + 1,
+                "{text}"
+            );
+
+            let file = SerializedFileReader::new(File::open(parquet).unwrap()).unwrap();
+            let metadata = file.metadata().file_metadata().key_value_metadata().unwrap();
+            assert_eq!(metadata[0].value.as_deref(), Some("not_final missing\nwarning: a gateway is lost"));
+            let last = file.into_iter().last().map(|row| row.unwrap().into_columns().pop().unwrap().1);
+            assert_eq!(last, (rows > 0).then(|| Field::Str("not_final missing".into())));
         }
     }
 

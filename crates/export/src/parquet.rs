@@ -7,12 +7,13 @@ use anyhow::Result;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer};
-use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
+use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
 
+use crate::caveats::Caveats;
 use crate::table::{Getter, Table};
 
 pub struct Layout {
@@ -51,6 +52,8 @@ impl Layout {
                 _ => properties,
             };
         }
+        fields += &format!("optional binary {} (STRING);", Caveats::NAME);
+        properties = properties.set_column_dictionary_enabled(Caveats::NAME.into(), true);
         let schema = parse_message_type(&format!("message nordlicht {{ {fields} }}"))?;
         Ok(Self { schema: SchemaDescriptor::new(Arc::new(schema)), properties: Arc::new(properties.build()) })
     }
@@ -59,24 +62,29 @@ impl Layout {
         Ok(SerializedFileWriter::new(file, self.schema.root_schema_ptr(), self.properties.clone())?)
     }
 
-    pub fn encode<T>(&self, table: Table<T>, records: &[T]) -> Result<RowGroup> {
-        let mut columns = Vec::new();
-        for ((_, getter), column) in table.iter().zip(self.schema.columns()) {
+    pub fn encode<T>(&self, table: Table<T>, records: &[T], caveats: Option<&str>) -> Result<RowGroup> {
+        let (mut columns, caveats) = (Vec::new(), caveats.map(ByteArray::from));
+        for (place, column) in self.schema.columns().iter().enumerate() {
             let mut bytes = TrackedWrite::new(Vec::new());
             let pages = Box::new(SerializedPageWriter::new(&mut bytes));
             let writer = get_column_writer(column.clone(), self.properties.clone(), pages);
-            let closed = match getter {
-                Getter::Time(get) => required::<Int64Type, T>(writer, records, |record| get(record) as i64),
-                Getter::Int(get) => required::<Int32Type, T>(writer, records, get),
-                Getter::Long(get) => required::<Int64Type, T>(writer, records, get),
-                Getter::Flag(get) => required::<BoolType, T>(writer, records, get),
-                Getter::Word(get) => required::<ByteArrayType, T>(writer, records, |record| {
-                    Bytes::from_static(get(record).as_bytes()).into()
-                }),
-                Getter::WordOrNull(get) => optional::<ByteArrayType, T>(writer, records, |record| {
-                    get(record).map(|word| Bytes::from_static(word.as_bytes()).into())
-                }),
-                Getter::Real(get) => optional::<DoubleType, T>(writer, records, get),
+            let closed = match table.get(place) {
+                None => optional::<ByteArrayType, T>(writer, records, |_| caveats.clone()),
+                Some((_, getter)) => match getter {
+                    Getter::Time(get) => {
+                        required::<Int64Type, T>(writer, records, |record| get(record) as i64)
+                    }
+                    Getter::Int(get) => required::<Int32Type, T>(writer, records, get),
+                    Getter::Long(get) => required::<Int64Type, T>(writer, records, get),
+                    Getter::Flag(get) => required::<BoolType, T>(writer, records, get),
+                    Getter::Word(get) => required::<ByteArrayType, T>(writer, records, |record| {
+                        Bytes::from_static(get(record).as_bytes()).into()
+                    }),
+                    Getter::WordOrNull(get) => optional::<ByteArrayType, T>(writer, records, |record| {
+                        get(record).map(|word| Bytes::from_static(word.as_bytes()).into())
+                    }),
+                    Getter::Real(get) => optional::<DoubleType, T>(writer, records, get),
+                },
             }?;
             columns.push((bytes.into_inner()?.into(), closed));
         }

@@ -41,6 +41,8 @@ pub struct Row {
     time: Range<u64>,
     /// What the whole region was asked and delivered, if that is known for all of the time.
     region: Option<[f64; 2]>,
+    /// The part of the time in which commands may be missing from the log.
+    unlogged_ms: u64,
 }
 
 pub const COLUMNS: Table<Row> = &[
@@ -54,6 +56,7 @@ pub const COLUMNS: Table<Row> = &[
     ("asked_down_mwh", Real(|row| Some(row.sums.down / WATT_MS_PER_MWH))),
     ("region_asked_mwh", Real(|row| Some(row.region?[0] / WATT_MS_PER_MWH))),
     ("region_delivered_mwh", Real(|row| Some(row.region?[1] / WATT_MS_PER_MWH))),
+    ("unlogged_s", Real(|row| Some(row.unlogged_ms as f64 / 1e3))),
 ];
 
 /// Adds the part of `range` for which a command held, if the next came at `next_ms`.
@@ -82,27 +85,21 @@ fn commanded(quarters: BTreeMap<Key, Sums>) -> impl Iterator<Item = (Key, Sums)>
     quarters.into_iter().filter(|(_, sums)| sums.own_ms > 0.0)
 }
 
-/// Returns its warnings.
-pub fn export(
-    client: &Client,
-    selection: &Selection,
-    output: &Output<Row>,
-    bar: &ProgressBar,
-) -> Result<Vec<String>> {
-    let (rows, warnings) = fetch(client, selection, bar)?;
+pub fn export(client: &Client, selection: &Selection, output: &Output<Row>, bar: &ProgressBar) -> Result<()> {
+    let rows = fetch(client, selection, bar)?;
     let mut batch = output.batch();
     rows.into_iter().try_for_each(|row| batch.push(row))?;
-    batch.flush().map(|()| warnings)
+    batch.flush()
 }
 
-/// The rows in the order of time, and the warnings.
-pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Result<(Vec<Row>, Vec<String>)> {
+/// The rows in the order of time.
+pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Result<Vec<Row>> {
     let Range { start, end } = selection.windows;
     let (range, mut quarters, mut holding) =
         (start.start_ms()..end.start_ms(), BTreeMap::new(), BTreeMap::new());
     let with_lead =
         Selection { windows: start.minus(u64::from(MAX_HOLD_MS) / WINDOW_MS)..end, ..selection.clone() };
-    let mut warnings = each_command(client, &with_lead, bar, |command| {
+    let gaps = each_command(client, &with_lead, bar, |command| {
         let time = command.time;
         holding.insert(command.region, command).inspect(|before| add(&mut quarters, before, time, &range));
         Ok(())
@@ -110,7 +107,7 @@ pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Resul
     holding.values().for_each(|last| add(&mut quarters, last, u64::MAX, &range));
 
     let mut regions = BTreeMap::<_, (u64, [f64; 2])>::new();
-    let omissions = each_window(client, selection, (Scope::Regions, Step::Minute), bar, |minute| {
+    each_window(client, selection, (Scope::Regions, Step::Minute), bar, |minute| {
         ensure!(
             minute.rounded_to_w.is_none(),
             "a viewer's figures are rounded, so settlement takes an analyst's token"
@@ -126,14 +123,14 @@ pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Resul
         }
         Ok(())
     })?;
-    warnings.extend(omissions.warnings());
 
     let row = |(key @ (quarter, id, _), sums): (Key, Sums)| {
         let time = quarter.max(range.start)..(quarter + QUARTER_MS).min(range.end);
         let region = regions.get(&(quarter, id)).filter(|it| it.0 == time.end - time.start).map(|it| it.1);
-        Row { key, sums, time, region }
+        let overlaps = gaps.iter().map(|&(from, to)| to.min(time.end).saturating_sub(from.max(time.start)));
+        Row { key, sums, unlogged_ms: overlaps.sum(), time, region }
     };
-    Ok((commanded(quarters).map(row).collect(), warnings))
+    Ok(commanded(quarters).map(row).collect())
 }
 
 #[cfg(test)]

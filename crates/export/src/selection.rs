@@ -10,6 +10,7 @@ use nordlicht_api::reply::{Step, UNSETTLED_LOG_WINDOWS};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
+use crate::caveats::{Caveat, Caveats};
 use crate::retry::retry;
 
 #[derive(Clone)]
@@ -19,8 +20,9 @@ pub struct Selection {
     pub windows: Range<Window>,
     /// Sorted, and never empty.
     pub feeders: Vec<FeederId>,
-    /// What is lacking, or can't be checked, is only a warning.
+    /// What is lacking, or can't be checked, is only a caveat.
     pub allow_missing: bool,
+    pub caveats: Caveats,
     /// The cluster's time when it was made.
     pub now_ms: u64,
 }
@@ -68,7 +70,7 @@ impl Selection {
             bail!("no feeder is in region {region}");
         }
         let feeders = chosen(&roster, regions, feeders);
-        Ok(Self { roster, windows, feeders, allow_missing: false, now_ms })
+        Ok(Self { roster, windows, feeders, allow_missing: false, caveats: Caveats::default(), now_ms })
     }
 
     /// Every export's range comes from here, however its times were written. Its end is waited for, so it must be near.
@@ -83,7 +85,7 @@ impl Selection {
                 self.allow_missing,
                 "{doubt}. Give an earlier --to, or --allow-missing to end at that time"
             );
-            eprintln!("warning: {doubt}, so the file ends at that time");
+            self.caveats.warn(Caveat::EndsEarly, &format!("{doubt}, so the file ends at that time"));
             self.end_by_now();
         }
         self.align(step);
@@ -145,7 +147,7 @@ impl Selection {
             let doubt =
                 format!("a restore has undone an enrolment, so a feeder of region {region} may be left out");
             ensure!(self.allow_missing, "{doubt}. Give another range, or --allow-missing to write the rest");
-            eprintln!("warning: {doubt}");
+            self.caveats.warn(Caveat::Missing, &doubt);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use nordlicht_api::moment::{self, Moment};
 use nordlicht_api::reply::Nodes;
 use nordlicht_wire::{FeederId, RegionId};
 
+use crate::caveats::{Caveat, Caveats};
 use crate::retry::retry;
 use crate::selection::Selection;
 
@@ -29,7 +30,12 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
+    pub fn select(
+        &self,
+        regions: &[RegionId],
+        feeders: &[FeederId],
+        caveats: Caveats,
+    ) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
         let (Nodes { time: now_ms, time_is_behind, .. }, roster) =
             retry(|_| Ok((client.nodes()?, client.roster_without_seats()?)))?;
@@ -42,9 +48,9 @@ impl Source {
                 self.allow_missing,
                 "{doubt}. Wait until a device is heard, or give an earlier --to or --allow-missing"
             );
-            eprintln!("warning: {doubt}");
+            caveats.warn(Caveat::EndsEarly, &doubt);
         }
         let selection = Selection::new(roster, now_ms, self.from..self.to, regions, feeders)?;
-        Ok((client, Selection { allow_missing: self.allow_missing, ..selection }))
+        Ok((client, Selection { allow_missing: self.allow_missing, caveats, ..selection }))
     }
 }

@@ -106,12 +106,15 @@ const MARKS: Table<Window> = &[
 const ROUNDING: Table<Window> =
     &[("rounded_to_w", Real(|window| window.aggregate.rounded_to_w.map(f64::from)))];
 
-const MEDIAN_MARK: Table<Window> = &[("median_partial", Flag(|window| window.aggregate.median_partial))];
+const NEWER_MARKS: Table<Window> = &[
+    ("median_partial", Flag(|window| window.aggregate.median_partial)),
+    ("late", Flag(|window| window.aggregate.late)),
+];
 
 pub static FEEDER_WINDOWS: LazyLock<Vec<Column<Window>>> =
-    LazyLock::new(|| [WINDOWS, MARKS, MEDIAN_MARK].concat());
+    LazyLock::new(|| [WINDOWS, MARKS, NEWER_MARKS].concat());
 pub static REGION_WINDOWS: LazyLock<Vec<Column<Window>>> =
-    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS, ROUNDING, MEDIAN_MARK].concat());
+    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS, ROUNDING, NEWER_MARKS].concat());
 
 pub const COMMANDS: Table<Command> = &[
     ("time", Time(|command| command.time)),

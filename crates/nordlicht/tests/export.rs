@@ -126,6 +126,9 @@ fn an_export_is_whole_or_fails() {
     assert!(cluster.csv(&(Window(0)..windows.end), "readings").len() >= all);
     let regions = cluster.csv(&windows, "windows --by region");
     assert_eq!(regions.iter().map(|row| row["revision"].parse::<usize>().unwrap()).sum::<usize>(), all);
+    for table in ["readings", "windows"] {
+        assert!(cluster.csv(&windows, table).iter().all(|row| row["caveats"] == "not_final"), "{table}");
+    }
     let commands = cluster.csv(&windows, "commands --region 1");
     assert!(!commands.is_empty() && commands.iter().all(|command| command["region"] == "1"));
     assert!(cluster.csv(&(Window(0)..windows.end), "commands").len() > commands.len());

@@ -19,6 +19,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{DeviceId, FeederId, SeatId, Window};
 use plan::Plan;
 
+use crate::caveats::{Caveat, Caveats};
 use crate::omissions::Omissions;
 use crate::output::{Batch, Output};
 use crate::retry::{Doubt, retry};
@@ -28,7 +29,7 @@ use crate::table::Reading;
 /// More would only load the cluster: each has one request open at a time.
 const MAX_THREADS: usize = 8;
 
-/// What an export can't vouch for, in readings. Without `allow_missing` there is none.
+/// What an export can't vouch for, in readings. Without `allow_missing`, only readings that may still come.
 #[derive(Default)]
 struct Doubts {
     /// Published, but not found.
@@ -51,22 +52,34 @@ impl Doubts {
         self.omissions.join(other.omissions);
     }
 
-    fn warnings(&self) -> Vec<String> {
+    fn explain(&self, caveats: &Caveats) {
+        self.omissions.explain(caveats);
         let counts = [
-            (self.missing, "published readings are missing"),
+            (
+                self.omissions.unheard,
+                Caveat::NotFinal,
+                "readings may still come from devices that are unheard so far. Export this range again once its windows are `final`",
+            ),
+            (self.missing, Caveat::Missing, "published readings are missing"),
             (
                 self.unchecked,
+                Caveat::Unchecked,
                 "readings are unchecked: no window of their time is left to show that none is lacking",
             ),
             (
                 self.unattributed,
+                Caveat::DeviceUnsure,
                 "readings are from before their device was enrolled, and may be another device's",
             ),
-            (self.unseated, "readings are left out: the roster has no device on their seats"),
+            (
+                self.unseated,
+                Caveat::DeviceUnsure,
+                "readings are left out: the roster has no device on their seats",
+            ),
         ];
-        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
-        let counts = counts.map(|(count, what)| format!("warning: {} {what}", HumanCount(count)));
-        self.omissions.warnings().into_iter().chain(counts).collect()
+        for (count, caveat, what) in counts.into_iter().filter(|(count, ..)| *count > 0) {
+            caveats.warn(caveat, &format!("{} {what}", HumanCount(count)));
+        }
     }
 }
 
@@ -81,15 +94,14 @@ struct Export<'a> {
     bar: &'a ProgressBar,
 }
 
-/// Returns its warnings.
 pub fn export(
     client: &Client,
     selection: &Selection,
     output: &Output<Reading>,
     bar: &ProgressBar,
-) -> Result<Vec<String>> {
+) -> Result<()> {
     if selection.windows.is_empty() {
-        return Ok(Vec::new());
+        return Ok(());
     }
     let (selection, mut doubts) = (&selection.with_seats(client)?, Doubts::default());
     let (placements, _) = holders(client, selection)?;
@@ -110,12 +122,14 @@ pub fn export(
     })?;
     // A loss may have come to light meanwhile.
     let (_, lack) = holders(client, selection)?;
-    ensure!(
-        selection.allow_missing || export.recorded.into_inner(),
-        "the cluster has no record of this time: it was off, or retention has deleted everything. \
-         Give --allow-missing to write an empty file"
-    );
-    Ok(doubts.warnings().into_iter().chain(lack.map(|lack| format!("warning: {lack}"))).collect())
+    if !export.recorded.into_inner() {
+        let doubt = "the cluster has no record of this time: it was off, or retention has deleted everything";
+        ensure!(selection.allow_missing, "{doubt}. Give --allow-missing to write an empty file");
+        selection.caveats.warn(Caveat::Unchecked, doubt);
+    }
+    doubts.explain(&selection.caveats);
+    lack.inspect(|lack| selection.caveats.warn(Caveat::Missing, lack));
+    Ok(())
 }
 
 /// Who has the selection's readings, and what they lack. The windows can't say that, since an aggregator that
@@ -159,6 +173,7 @@ impl Export<'_> {
             );
             self.recorded.fetch_or(fetched.recorded, Relaxed);
             doubts.unchecked += fetched.unchecked;
+            fetched.omissions.mark(&self.selection.caveats);
             doubts.omissions.join(fetched.omissions);
             match fetched.missing {
                 Some(missing) if self.selection.allow_missing => doubts.missing += missing.readings,

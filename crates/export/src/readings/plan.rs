@@ -85,6 +85,7 @@ mod tests {
             for windows in [Window(70)..Window(70), Window(99)..Window(101), Window(1013)..Window(9050)] {
                 let feeders = (0..sizes.len() as FeederId).collect();
                 let selection = Selection {
+                    caveats: Default::default(),
                     now_ms: 0,
                     roster: Roster::numbered(sizes, 2),
                     windows: windows.clone(),

@@ -17,6 +17,7 @@ use nordlicht_wire::RegionId;
 
 pub use self::page::with_charts;
 use self::series::Series;
+use crate::caveats::Caveats;
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
@@ -55,7 +56,7 @@ impl Options {
             _ => bail!("--out must end in .html or .csv, and {} doesn't", self.out.display()),
         };
         ensure!(is_page || !self.products, "--products needs a page; `export products` writes them as CSV");
-        let (client, mut selection) = self.source.select(&self.region, &[])?;
+        let (client, mut selection) = self.source.select(&self.region, &[], Caveats::default())?;
         selection.end_by_now();
         let windows =
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
@@ -66,7 +67,7 @@ impl Options {
             false => selection.prepare_report(step)?,
         }
         selection.settle(&client, &self.region, &[])?;
-        let (regions, mut warnings) = fetch(&client, &selection, step)?;
+        let regions = fetch(&client, &selection, step)?;
         let [from, to] =
             [selection.windows.start, selection.windows.end].map(|at| moment::text(at.start_ms()));
         ensure!(
@@ -74,27 +75,26 @@ impl Options {
             "no window of {} is recorded from {from} to {to}",
             step.name()
         );
-        let mut quarters = None;
-        if self.products {
-            let (rows, more) = products::fetch(&client, &selection, &ProgressBar::hidden())?;
-            quarters = Some(rows);
-            warnings.extend(more);
-        }
+        let quarters = self
+            .products
+            .then(|| products::fetch(&client, &selection, &ProgressBar::hidden()))
+            .transpose()?;
+        let caveats = &selection.caveats;
         if is_page {
-            write_whole(&self.out, &page::render(&regions, quarters.as_deref(), (&from, &to), step))
+            write_whole(&self.out, &page::render(&regions, quarters.as_deref(), (&from, &to), step, caveats))
                 .with_context(|| format!("cannot write {}", self.out.display()))?;
         } else {
-            table::write(&regions, Output::create(&self.out, table::COLUMNS)?)?;
+            table::write(&regions, Output::create(&self.out, table::COLUMNS, caveats.clone())?)?;
         }
-        warnings.iter().for_each(|warning| eprintln!("{warning}"));
+        caveats.print();
         let (count, file) = (regions.len(), self.out.display());
         println!("Wrote {count} regions from {from} to {to}, in windows of {}, to {file}", step.name());
         Ok(())
     }
 }
 
-/// Each region that has or lacks any window, and the warnings.
-fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<(Vec<Series>, Vec<String>)> {
+/// Each region that has or lacks any window.
+fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<Vec<Series>> {
     let (ids, mut count) = (selection.regions(), 0);
     let mut regions: Vec<_> =
         ids.iter().map(|&id| Series { region: Some(id), ..Series::default() }).collect();
@@ -113,7 +113,7 @@ fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<(Vec<Seri
         series.gaps.extend(omissions.gaps.iter().filter(|gap| Some(gap.region) == series.region));
     }
     regions.retain(|region| !region.windows.is_empty() || region.lacks_windows());
-    Ok((regions, omissions.warnings()))
+    Ok(regions)
 }
 
 fn write_whole(path: &Path, text: &str) -> Result<()> {

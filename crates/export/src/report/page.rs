@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::events::{Event, LEVELS, Response, decimals, events};
 use super::series::{PARTS, Series, balance, name};
+use crate::caveats::Caveats;
 use crate::omissions::{explain, span};
 use crate::products;
 use crate::table::Getter;
@@ -20,7 +21,9 @@ pub fn render(
     quarters: Option<&[products::Row]>,
     (from, to): (&str, &str),
     step: Step,
+    caveats: &Caveats,
 ) -> String {
+    let caveats = caveats.lines().into_iter().map(|line| format!("<p><mark>{line}.</mark></p>\n"));
     let fleet = (regions.len() > 1).then(|| Series::sum(regions));
     let all = fleet.iter().chain(regions);
     let data: Vec<_> = all.clone().map(|series| columns(&series.windows)).collect();
@@ -28,6 +31,7 @@ pub fn render(
         ("FROM", from),
         ("UNTIL", to),
         ("STEP", step.name()),
+        ("CAVEATS", &caveats.collect::<String>()),
         ("SECTIONS", &quarters.map(products_section).into_iter().chain(all.map(section)).collect::<String>()),
         ("DATA", &Value::from(data).to_string()),
     ];
