@@ -21,15 +21,19 @@ struct Cost {
     cpu_ns: [f64; 2],
     /// The same, in the direction that has more.
     bytes: [f64; 2],
+    /// The small datagrams that come in for each reading behind a concentrator, after a site's loss in a flood.
+    datagrams: f64,
 }
 
 /// A direct device's relay is sized by a step of the frequency.
 const COSTS: [Cost; 2] = [
-    Cost { role: Role::Gateway, cpu_ns: [350.0, 3300.0], bytes: [45.0, 110.0] },
-    Cost { role: Role::Relay, cpu_ns: [100.0, 16_000.0], bytes: [3.0, 1700.0] },
+    Cost { role: Role::Gateway, cpu_ns: [350.0, 3300.0], bytes: [45.0, 110.0], datagrams: 0.0 },
+    Cost { role: Role::Relay, cpu_ns: [100.0, 16_000.0], bytes: [3.0, 1700.0], datagrams: 0.036 },
 ];
 /// Most of a node's work for bundled devices is on one thread.
 const MOST_CORES: f64 = 1.0;
+/// The links of docs/scale.md were full from 110,000 a second on.
+const MOST_DATAGRAMS_PER_S: f64 = 100_000.0;
 
 /// The horizon, a period that is filling, and the time to seal and trim.
 const LOG_S: f64 = 1920.0;
@@ -98,8 +102,8 @@ impl ClusterSpec {
                     outlook.warnings.push(format!(
                         "`readings_bytes` lasts {}, not the {} of `{key}`; raise it to {}, or add gateways",
                         time(lasts),
-                        time(age),
-                        size(age * rate)
+                        rounded(age, TIME_UNITS, f64::ceil),
+                        rounded(age * rate, SIZE_UNITS, f64::ceil)
                     ));
                 }
                 let lasts = lasts.map(|lasts| format!(", and `readings_bytes` lasts {}", time(lasts)));
@@ -161,7 +165,7 @@ impl ClusterSpec {
                 outlook.warnings.push(format!(
                     "`history_bytes` leaves {kind} {}, not {}",
                     time(lasts),
-                    time(age)
+                    rounded(age, TIME_UNITS, f64::ceil)
                 ));
             }
             bounded += age * rate;
@@ -177,7 +181,12 @@ impl ClusterSpec {
     }
 
     /// Sizes a role for the loss of the site that has most of its nodes.
-    fn foresee_load(&self, &Cost { role, cpu_ns, bytes }: &Cost, devices: u64, outlook: &mut Outlook) {
+    fn foresee_load(
+        &self,
+        &Cost { role, cpu_ns, bytes, datagrams }: &Cost,
+        devices: u64,
+        outlook: &mut Outlook,
+    ) {
         let (all, name) = (self.with_role(role).count(), role.name());
         let outside = |site: String| self.with_role(role).filter(|node| node.site() != site).count();
         let (left, when) = match self.with_role(role).map(|node| outside(node.site())).min() {
@@ -187,16 +196,27 @@ impl ClusterSpec {
         let readings_per_s = devices as f64 * 5.0 / left as f64;
         let cores = cpu_ns.map(|ns| readings_per_s * ns / 1e9);
         let [bundled, direct] = [0, 1].map(|way| {
-            let link = amount(readings_per_s * bytes[way] * 8.0, &[(1e9, "Gbit/s"), (1e6, "Mbit/s")]);
+            let link =
+                rounded(readings_per_s * bytes[way] * 8.0, &[(1e9, "Gbit/s"), (1e6, "Mbit/s")], f64::round);
             format!("{:.1} cores and {link}", cores[way].max(0.1))
         });
+        let datagrams_per_s = readings_per_s * datagrams;
+        let room =
+            (datagrams > 0.0).then(|| format!(" with room for {datagrams_per_s:.0} datagrams a second"));
         outlook.notes.push(format!(
-            "{when}each of {left} {name}s needs about {bundled}, or without concentrators {direct}"
+            "{when}each of {left} {name}s needs about {bundled}{}, or without concentrators {direct}",
+            room.unwrap_or_default()
         ));
-        if cores[0] > MOST_CORES {
-            let needed = (all as f64 * cores[0] / MOST_CORES).ceil();
+        let load = (cores[0] / MOST_CORES).max(datagrams_per_s / MOST_DATAGRAMS_PER_S);
+        if load > 1.0 {
+            let survivors = (left as f64 * load).ceil() as usize;
+            let sites = BTreeSet::from_iter(self.with_role(role).map(|node| node.site())).len();
+            let (needed, how) = match sites {
+                ..2 => (survivors, ""),
+                _ => (survivors + survivors.div_ceil(sites - 1), ", spread evenly over the sites"),
+            };
             outlook.warnings.push(format!(
-                "{when}{all} {name}s are too few for {devices} devices; have at least {needed}"
+                "{when}{all} {name}s are too few for {devices} devices; have at least {needed}{how}"
             ));
         }
     }
@@ -226,18 +246,22 @@ impl ClusterSpec {
     }
 }
 
+const SIZE_UNITS: &[(f64, &str)] = &[(1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB")];
+const TIME_UNITS: &[(f64, &str)] =
+    &[(365.0 * DAY_S, "years"), (DAY_S, "days"), (HOUR_S, "hours"), (60.0, "minutes")];
+
 fn size(bytes: f64) -> String {
-    amount(bytes, &[(1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB")])
+    rounded(bytes, SIZE_UNITS, f64::round)
 }
 
+/// Rounded down, so that nothing is said to last longer than it does.
 fn time(seconds: f64) -> String {
-    amount(seconds, &[(365.0 * DAY_S, "years"), (DAY_S, "days"), (3600.0, "hours"), (60.0, "minutes")])
+    rounded(seconds, TIME_UNITS, f64::floor)
 }
 
-/// In the first unit of which it has two.
-fn amount(value: f64, units: &[(f64, &str)]) -> String {
+/// The value in the first unit of which it has two. Below 100 it has one decimal.
+fn rounded(value: f64, units: &[(f64, &str)], round: fn(f64) -> f64) -> String {
     let (unit, name) = units.iter().find(|(unit, _)| value >= 2.0 * unit).unwrap_or(&units[units.len() - 1]);
-    let digits =
-        if value / unit < 100.0 { format!("{:.1}", value / unit) } else { format!("{:.0}", value / unit) };
-    format!("{} {name}", digits.trim_end_matches(".0"))
+    let steps = if value / unit < 100.0 { 10.0 } else { 1.0 };
+    format!("{} {name}", round(value * steps / unit) / steps)
 }

@@ -45,7 +45,7 @@ fn the_example_keeps_what_it_says_and_a_size_that_does_not_is_named() {
     let small = EXAMPLE.replace("5_500_000_000_000", "2_000_000_000_000\nhistory_bytes = 100_000_000_000");
     let warnings =
         load(&small.replace("feeders = 600", "feeders = 2400")).unwrap().outlook(Some(4_000_000)).warnings;
-    assert!(warnings[0].starts_with("`readings_bytes` lasts 23.8 hours, not the 7 days"), "{warnings:?}");
+    assert!(warnings[0].starts_with("`readings_bytes` lasts 23.7 hours, not the 7 days"), "{warnings:?}");
     assert!(
         warnings.iter().any(|it| it.starts_with("`history_bytes` leaves 200 ms windows")),
         "{warnings:?}"
@@ -71,6 +71,7 @@ fn gateways_that_could_not_carry_the_fleet_without_a_site_are_named() {
         outlook.notes
     );
     assert!(has(&outlook.warnings, "3 gateways are too few for 4000000 devices; have at least 11"));
+    assert!(has(&outlook.warnings, "3 relays are too few for 4000000 devices; have at least 12"));
 }
 
 #[test]
@@ -214,5 +215,20 @@ fn a_file_of_keys_that_is_cut_at_any_byte_is_refused() {
         // Without the comments, as earlier releases read and write it.
         fs::write(&path, whole.parse::<toml::Table>().unwrap().to_string()).unwrap();
         assert!(is_taken());
+    }
+}
+
+#[test]
+fn following_the_advice_on_disks_ends_the_warning() {
+    for devices in (100_000..4_000_000).step_by(123_457) {
+        let warning = |bytes: f64| {
+            let spec = load(&EXAMPLE.replace("5_500_000_000_000", &format!("{bytes:.0}"))).unwrap();
+            spec.outlook(Some(devices)).warnings.into_iter().find(|it| it.contains("`readings_bytes`"))
+        };
+        let first = warning(1e11).unwrap();
+        let (number, unit) = first.split_once("raise it to ").unwrap().1.split_once(' ').unwrap();
+        let advised = number.parse::<f64>().unwrap() * if unit.starts_with("TB") { 1e12 } else { 1e9 };
+        assert_eq!(warning(advised), None, "{first}");
+        assert!(warning(advised * 0.995).is_none_or(|it| !it.contains("lasts 7 days")));
     }
 }
