@@ -562,6 +562,18 @@ pub struct LiveEvent {
     pub window_end: u64,
     /// Windows that have become current since the last event, and new revisions of earlier ones.
     pub windows: Vec<Aggregate>,
+    /// Times whose windows may have revisions that the stream doesn't carry. Read those by time range.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revised: Vec<Revised>,
+}
+
+/// A time in which windows of a region, or of its feeders, may have gained readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Revised {
+    pub region: u16,
+    pub from: u64,
+    /// Not included.
+    pub to: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

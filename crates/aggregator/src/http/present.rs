@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, LiveEvent, Region};
+use nordlicht_api::reply::{Aggregate, LiveEvent, Region, Revised};
 use nordlicht_core::ClusterTime;
 use nordlicht_wire::{RegionId, Window};
 use tokio::time::timeout;
@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::owners::{self, Answer};
 use super::sight::Sight;
 use super::{Api, Failure, params};
-use crate::live::recent::LIVE_WINDOWS;
+use crate::live::recent::{KEPT_WINDOWS, LIVE_WINDOWS};
 use crate::live::region_view::Response;
 use crate::query::{Question, sort};
 use crate::{Marks, View};
@@ -94,6 +94,8 @@ pub struct Stream {
     /// The first window that it has carried since it began or skipped, and the last.
     carried: Option<(Window, Window)>,
     told_at: BTreeMap<RegionId, ClusterTime>,
+    /// By region, the first window that the client has had and that may change after the region's last news.
+    open_from: BTreeMap<RegionId, Window>,
     behind: u64,
     /// When its last event was made, and how long the client then took over it.
     made: Instant,
@@ -109,6 +111,7 @@ impl Stream {
             ids,
             carried: None,
             told_at: BTreeMap::new(),
+            open_from: BTreeMap::new(),
             behind: 0,
             made: Instant::now(),
             taken_in: Duration::ZERO,
@@ -141,12 +144,24 @@ impl Stream {
         }
         let question =
             Question::News { stream: self.id, first, told, last, marked: self.marks.left_behind(last) };
-        let answers = owners::ask(api, view, &selection, question, &std::mem::take(&mut self.told_at)).await;
-        let mut windows = Vec::new();
+        let told_at = std::mem::take(&mut self.told_at);
+        let answers = owners::ask(api, view, &selection, question, &told_at).await;
+        let (mut windows, mut revised) = (Vec::new(), Vec::new());
         for (region, Answer { part, doubted_until }) in answers {
             let is_safe = |window: Window| doubted_until < Some(window);
+            let open_from = self.open_from.entry(region).or_insert(first);
             match &part {
-                Ok(part) if is_safe(oldest.max(first)) => _ = self.told_at.insert(region, part.time),
+                Ok(part) if is_safe(oldest.max(first)) => {
+                    // After a skip, the windows before `first` are left out too.
+                    let starts_anew = !told_at.contains_key(&region);
+                    revised.extend(part.windows.gaps.iter().map(|gap| Revised {
+                        region,
+                        from: gap.from.max(open_from.start_ms()),
+                        to: gap.to.max(if starts_anew { first.start_ms() } else { 0 }),
+                    }));
+                    *open_from = last.minus(KEPT_WINDOWS).max(*open_from);
+                    self.told_at.insert(region, part.time);
+                }
                 // What is held back or unknown is asked for again with the next event, however long that goes on.
                 _ => self.marks.owe(&selection.regions[&region], oldest.max(first)..last.plus(1)),
             }
@@ -164,6 +179,7 @@ impl Stream {
         windows.retain(|window| self.marks.note(window, last));
         sort(&mut windows);
         self.made = Instant::now();
-        Some(LiveEvent { window_end: last.end_ms(), windows })
+        revised.retain(|range| range.from < range.to);
+        Some(LiveEvent { window_end: last.end_ms(), windows, revised })
     }
 }

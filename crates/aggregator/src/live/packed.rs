@@ -9,7 +9,9 @@ use nordlicht_core::Totals;
 use crate::history::format::{decode_column, encode_column};
 use crate::window::chunk::{Chunk, ChunkKey};
 
-pub type Column = [Totals; ChunkKey::rows_of(Step::Window) as usize];
+const ROWS: usize = ChunkKey::rows_of(Step::Window) as usize;
+
+pub type Column = [Totals; ROWS];
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -18,11 +20,17 @@ pub struct HeldChunk {
     pub chunk: Arc<Chunk>,
     /// Indexed by a feeder's place. One without readings may be empty or missing.
     columns: Option<Arc<Vec<Arc<[u8]>>>>,
+    /// For each row, a number that changes whenever the row gains readings.
+    pub edits: [u32; ROWS],
 }
 
 impl HeldChunk {
     pub fn empty(key: ChunkKey) -> Self {
-        Self { chunk: Arc::new(Chunk::empty(key)), columns: None }
+        Self { chunk: Arc::new(Chunk::empty(key)), columns: None, edits: [0; ROWS] }
+    }
+
+    pub fn note_edit(&mut self, row: usize) {
+        self.edits[row] = self.edits[row].wrapping_add(1);
     }
 
     pub fn is_packed(&self) -> bool {

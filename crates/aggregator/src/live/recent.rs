@@ -94,11 +94,15 @@ impl Recent {
                 self.open = Some((key.number, place, column));
             }
             let cell = &mut self.open.as_mut().expect("just opened").2[key.row_of(window)];
-            *cell = if totals.readings > cell.readings { totals } else { *cell };
+            if totals.readings > cell.readings {
+                *cell = totals;
+                self.held.entry(key.number).and_modify(|held| held.stored.note_edit(key.row_of(window)));
+            }
         } else if totals.readings > held.stored.chunk.rows[key.row_of(window)].1.cell(place).readings {
             let row = Arc::make_mut(&mut Arc::make_mut(&mut held.stored.chunk).rows[key.row_of(window)].1);
             row.widen(feeders);
             (row.cells[place], held.changed) = (totals, true);
+            held.stored.note_edit(key.row_of(window));
         }
         true
     }

@@ -225,6 +225,19 @@ impl RegionView {
         news
     }
 
+    /// The range that holds every window before `end` which has gained readings since the view `old`.
+    /// Without such a view, any window may have.
+    pub fn revised_since(&self, old: Option<&Self>, end: Window) -> Option<Range<Window>> {
+        let Some(old) = old.filter(|old| old.started == self.started) else { return Some(Window(0)..end) };
+        let mut revised = self.chunks.iter().flat_map(|(number, held)| {
+            let before = old.chunks.get(number).map(|held| &held.edits).filter(|edits| **edits != held.edits);
+            let rows = before.into_iter().flatten().zip(&held.edits).zip(held.chunk.key.row_starts());
+            rows.filter(|((before, now), window)| before != now && *window < end).map(|(_, window)| window)
+        });
+        let first = revised.next()?;
+        Some(first..revised.last().unwrap_or(first).plus(1))
+    }
+
     /// Some of the `marked` windows whose marks have no cause any more, oldest first.
     pub fn lifted(&self, groups: &[Group], marked: &[(u16, Range<Window>)]) -> Vec<Aggregate> {
         let (mut due, at_once) = (Vec::new(), LIFTED_AT_ONCE.max(LIFTED_OF_EACH * groups.len()));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, CommandPage, Gap, Step, WindowPage};
+use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, WindowPage};
 use nordlicht_core::{ClusterTime, lock};
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub enum Question {
     /// One window that has settled.
     Window(Window),
     /// What a live stream, which began with `first` and has been told of the windows up to `told`, lacks up to `last`.
+    /// The answer's gap holds the older windows that may have been revised meanwhile.
     News {
         stream: u64,
         first: Window,
@@ -165,6 +166,13 @@ impl Question {
                 let from = last.minus(LIVE_WINDOWS).max(if before.is_some() { Window(0) } else { first });
                 part.windows.windows = view.news(&groups, (from..last.plus(1), first), before);
                 part.windows.windows.extend(view.lifted(&groups, &marked));
+                let revised = view.revised_since(before.map(|(old, ..)| old), last.minus(LIVE_WINDOWS));
+                part.windows.gaps.extend(revised.map(|windows| Gap {
+                    region: view.id,
+                    from: windows.start.start_ms(),
+                    to: windows.end.start_ms(),
+                    cause: GapCause::Unknown,
+                }));
                 let mut all = lock(&subscriptions.0);
                 if all.len() < MAX_SUBSCRIPTIONS {
                     all.insert((stream, view.id), Subscription(view.clone(), groups, last));

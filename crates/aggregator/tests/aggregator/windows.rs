@@ -428,3 +428,28 @@ fn such_a_question_also_waits_for_as_long_as_a_gateway_may_withhold_totals_witho
     });
     assert_eq!(awaits, [true, false]);
 }
+
+#[test]
+fn a_stream_is_told_of_revisions_that_are_too_old_for_it_to_carry() {
+    let mut world = World::after(20.0);
+    let (first, mut told) = (world.view(0).current, None);
+    let mut next_news = |world: &mut World, has_failed_over: bool| {
+        world.run_s(0.2);
+        let (last, (until, at)) = (world.view(0).current, told.unwrap_or((first, None)));
+        let question = Question::News { stream: 1, first, told: until, last, marked: Vec::new() };
+        let at = at.filter(|_| !has_failed_over);
+        let part = world.ask(0, (Scope::Feeders, &[0]), &question, at).unwrap().remove(0);
+        told = Some((last, Some(part.time)));
+        Vec::from_iter(part.windows.gaps.iter().map(|gap| gap.from..gap.to))
+    };
+    next_news(&mut world, false);
+    // Each round's windows are further from the present, so chunks are revised both before and after they are packed.
+    for devices in 100..104 {
+        for _ in 0..55 {
+            assert_eq!(next_news(&mut world, false), []);
+        }
+        [first, first.plus(2)].into_iter().for_each(|window| world.publish(0, window, devices));
+        assert_eq!(next_news(&mut world, false), vec![first.start_ms()..first.plus(3).start_ms(); 1]);
+    }
+    assert!(next_news(&mut world, true)[0].contains(&first.start_ms()));
+}
