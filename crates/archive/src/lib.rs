@@ -2,6 +2,7 @@
 
 mod audit;
 mod contents;
+mod erasure;
 mod lives;
 mod logs;
 mod rebuild;

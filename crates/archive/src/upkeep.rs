@@ -13,6 +13,7 @@ use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
 
 use crate::audit::{Legacy, Listing, latecomers, seatings};
+use crate::erasure::Erasure;
 use crate::lives::Lives;
 use crate::record::{Life, List, Manifest, Record};
 use crate::recorder::Recorder;
@@ -67,6 +68,7 @@ pub struct Upkeep {
     unlisted: usize,
     recorder: Recorder,
     scrub: Scrub,
+    erasure: Erasure,
     doomed: BTreeSet<String>,
     /// The last deletion, if it failed: its object, its time and its error.
     refused: Option<(String, Mono, String)>,
@@ -91,6 +93,7 @@ impl Upkeep {
             unlisted,
             recorder,
             scrub,
+            erasure: Erasure::default(),
             doomed,
             refused,
             complete_until,
@@ -166,6 +169,8 @@ impl Upkeep {
         round
             .troubles
             .extend(self.refused.iter().map(|(name, _, error)| format!("can't delete {name}: {error}")));
+        self.erasure.step(&self.archive, now, at);
+        round.troubles.extend(self.erasure.trouble.clone());
         let scrubbed = self.scrub.step(&self.archive, (now, at), catalogue);
         round.troubles.extend(scrubbed.err().map(|error| format!("can't scrub {error}")));
         if std::mem::take(&mut self.scrub.has_missed) {
@@ -206,6 +211,7 @@ impl Upkeep {
         let others =
             if catalogue.inherited.is_some() { lives.kept_by_others(founded, at) } else { Window::NEVER };
         let expired = catalogue.kept_from.min(aged).min(others);
+        self.erasure.expired = expired;
         let all = listing.held.iter().chain(&listing.misshapen);
         self.doomed =
             all.filter(|(id, _)| id.until <= expired).map(|(id, bytes)| Archive::name(*id, *bytes)).collect();

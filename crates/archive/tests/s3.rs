@@ -50,3 +50,24 @@ fn a_wrong_key_or_bucket_is_an_error_and_not_an_empty_archive() {
     assert!(wrong_bucket.0.objects("").is_err());
     assert!(!is_damage(&wrong_key.0.objects("").unwrap_err()) && wrong_key.0.put("x", 1, &pattern).is_err());
 }
+
+#[test]
+#[ignore = "needs an object store"]
+fn the_versions_of_deleted_objects_are_listed_and_erased() {
+    let [ours, theirs] = ["a b", "a b/copy"].map(|cluster| {
+        archive(cluster, |config, _| config.url = config.url.replace("/s3-test", "-versioned/s3-test")).0
+    });
+    // More than a page of the listing.
+    for (bucket, name, versions) in [(&ours, "gone", 1001), (&ours, "kept", 2), (&theirs, "gone", 1)] {
+        (0..versions).for_each(|_| bucket.put(name, 10, &pattern).unwrap());
+    }
+    [&ours, &theirs].iter().for_each(|bucket| bucket.delete("gone").unwrap());
+    let hidden = ours.hidden_versions().unwrap();
+    assert_eq!(hidden.len(), 1001);
+    assert!(hidden.iter().all(|version| version.name == "gone" && version.deleted_ms > 1_700_000_000_000));
+
+    hidden.iter().for_each(|version| ours.erase(version).unwrap());
+    assert_eq!([&ours, &theirs].map(|bucket| bucket.hidden_versions().unwrap().len()), [0, 1]);
+    assert_eq!(ours.objects("").unwrap(), [("kept".to_owned(), 10)]);
+    assert_eq!(archive("a", |_, _| ()).0.hidden_versions().unwrap(), []);
+}

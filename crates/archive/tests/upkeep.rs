@@ -13,14 +13,14 @@ use nordlicht_core::catalogue::{
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_store::{Archive, Bucket, Encoder, Row, Sealed};
+use nordlicht_store::{Archive, Bucket, Encoder, HiddenVersion, Row, Sealed};
 use nordlicht_wire::Window;
 
 const NOW: ClusterTime = ClusterTime(9_000_000_000);
 
-/// Clones share the objects, and the verbs that are refused.
+/// Clones share the objects, the verbs that are refused, and the versions that deletions have left.
 #[derive(Clone, Default)]
-struct Store(MemoryDisk, Arc<Mutex<&'static str>>);
+struct Store(MemoryDisk, Arc<Mutex<&'static str>>, Arc<Mutex<Vec<HiddenVersion>>>);
 
 impl Store {
     fn allows(&self, verb: &str) -> io::Result<&MemoryDisk> {
@@ -88,7 +88,18 @@ impl Bucket for Store {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.allows("delete")?.delete(name)
+        self.allows("delete")?.delete(name)?;
+        let hidden = HiddenVersion { name: name.into(), id: "1".into(), deleted_ms: NOW.ms() };
+        self.2.lock().unwrap().push(hidden);
+        Ok(())
+    }
+
+    fn hidden_versions(&self) -> io::Result<Vec<HiddenVersion>> {
+        self.allows("list versions").map(|_| self.2.lock().unwrap().clone())
+    }
+
+    fn erase(&self, version: &HiddenVersion) -> io::Result<()> {
+        self.allows("erase").map(|_| self.2.lock().unwrap().retain(|it| it != version))
     }
 }
 
@@ -198,6 +209,29 @@ fn expired_files_go_and_a_missing_one_is_reported() {
         Some(ArchiveStock { missing: vec![ids[1]], is_routine: true, ..Default::default() })
     );
     assert_eq!(life.store.named(".sealed"), names[2..]);
+}
+
+#[test]
+fn a_bucket_with_versioning_keeps_no_expired_readings_in_silence() {
+    for refused in ["", "erase", "list versions"] {
+        let mut life = Life::with(&[1, 2, 3]);
+        let (store, names) = (life.store.clone(), life.store.named(".sealed"));
+        let hidden = || Vec::from_iter(store.hidden_versions().unwrap().into_iter().map(|it| it.name));
+        let is_kept = || [0, 2].map(|file| hidden().contains(&names[file]));
+        life.catalogue.kept_from = Window(6000);
+        life.settle();
+        // Somebody's mistake, which only the hidden version can undo.
+        store.delete(&names[2]).unwrap();
+        life.tend(29 * 86_400);
+        assert_eq!(is_kept(), [true, true]);
+
+        store.refuse(refused);
+        life.tend(2 * 86_400);
+        assert_eq!(life.tend(10).troubles.iter().any(|it| it.contains("version")), !refused.is_empty());
+        store.refuse("");
+        assert!(!life.tend(3600).troubles.iter().any(|it| it.contains("version")));
+        assert_eq!(is_kept(), [false, true]);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub use count::count;
 pub use log::{Gain, Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span};
 pub use sealed::{
-    Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,
-    Verifier, is_damage,
+    Archive, Bucket, Check, HiddenVersion, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile,
+    SealedWriter, Sealer, Verifier, is_damage,
 };
 pub use union::Union;

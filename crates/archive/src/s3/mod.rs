@@ -1,5 +1,7 @@
 //! An S3-compatible object store as the [`Bucket`] of an [`Archive`].
 
+mod versions;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
@@ -12,12 +14,15 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use nordlicht_runtime::{ArchiveConfig, ArchiveKey, NodeConfig};
-use nordlicht_store::{Archive, Bucket};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use nordlicht_store::{Archive, Bucket, HiddenVersion};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::client::{HttpConnector, ReqwestConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientOptions, Error, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
+
+use self::versions::Versions;
 
 /// S3 takes at most 10,000 parts, so an object may have 160 GB.
 const PART_BYTES: u64 = 16 << 20;
@@ -52,11 +57,18 @@ fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, clust
             .with_proxy_url(place.endpoint)
             .with_proxy_excludes("*,0.0.0.0/0,::/0");
     }
+    let region = config.region.as_deref().unwrap_or("us-east-1");
+    let versions = Versions {
+        client: ReqwestConnector::default().connect(&options.clone().with_read_timeout(patience))?,
+        bucket: format!("{}/{}", place.endpoint, place.bucket).parse()?,
+        region: region.to_owned(),
+        credential: AwsCredential { key_id: key.id.clone(), secret_key: key.secret.clone(), token: None },
+    };
     // With a key given, it looks for no other: neither in the environment nor at a metadata service.
     let builder = AmazonS3Builder::new()
         .with_endpoint(place.endpoint)
         .with_bucket_name(place.bucket)
-        .with_region(config.region.as_deref().unwrap_or("us-east-1"))
+        .with_region(region)
         .with_access_key_id(&key.id)
         .with_secret_access_key(&key.secret)
         // Some stores lack the bulk call, and an odd answer to it panics in the library.
@@ -81,6 +93,7 @@ fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, clust
     Ok(Archive(Arc::new(S3 {
         store,
         uploads,
+        versions,
         folder,
         patience,
         doublings: AtomicU64::new(0),
@@ -91,6 +104,7 @@ fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, clust
 struct S3 {
     store: AmazonS3,
     uploads: AmazonS3,
+    versions: Versions,
     folder: Path,
     patience: Duration,
     doublings: AtomicU64,
@@ -202,6 +216,14 @@ impl Bucket for S3 {
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.wait(async { Ok(self.store.delete(&self.path(name)).await?) })
+    }
+
+    fn hidden_versions(&self) -> io::Result<Vec<HiddenVersion>> {
+        self.wait(self.versions.hidden(&format!("{}/", self.folder)))
+    }
+
+    fn erase(&self, version: &HiddenVersion) -> io::Result<()> {
+        self.wait(self.versions.erase(self.folder.as_ref(), version))
     }
 }
 

@@ -33,6 +33,22 @@ pub trait Bucket: Send + Sync {
     fn size(&self, name: &str) -> io::Result<u64> {
         Ok(self.objects(name)?.into_iter().find(|object| object.0 == name).map_or(0, |object| object.1))
     }
+    /// What a bucket with versioning still keeps of deleted objects.
+    fn hidden_versions(&self) -> io::Result<Vec<HiddenVersion>> {
+        Ok(Vec::new())
+    }
+    fn erase(&self, _: &HiddenVersion) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// One version of an object that was deleted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HiddenVersion {
+    pub name: String,
+    pub id: String,
+    /// When the object was deleted, by the store's clock.
+    pub deleted_ms: u64,
 }
 
 /// Objects have the names and the bytes that the files have on a gateway.
@@ -47,6 +63,11 @@ impl Archive {
     /// Of the object of a file of this size.
     pub fn name(id: FileId, bytes: u64) -> String {
         name(id, bytes)
+    }
+
+    /// The file that an object of this name holds.
+    pub fn file_named(name: &str) -> Option<FileId> {
+        Held::parse(name).map(|(file, _)| file)
     }
 
     /// Succeeds only once the whole object has been read back and checked.

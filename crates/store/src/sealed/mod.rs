@@ -23,7 +23,7 @@ mod write;
 
 use std::io;
 
-pub use archive::{Archive, Bucket};
+pub use archive::{Archive, Bucket, HiddenVersion};
 pub use file::SealedFile;
 pub use folder::Sealed;
 pub(crate) use folder::locate;
