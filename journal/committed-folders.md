@@ -2,6 +2,7 @@
 
 **The problem.** Any data folder could serve. A gateway that started before its disk was mounted acked readings into the bare mount point, and the mount then hid them. Six fixes repaired that state, with notes of mounts, interim folders, and a takeover of one log by another.
 Each left a remainder, and the last two lost data: [unnoted-mount-hides-readings](bugs/unnoted-mount-hides-readings.md) and [brought-file-counts-nowhere](bugs/brought-file-counts-nowhere.md).
+After both aggregators' disks were mounted late, 15 of 156 windows once seemed to lack their reserve.
 
 **The rule.** A gateway or aggregator gets no map until the coordinators' log names the folder that it runs on. Without a map it saves nothing.
 
@@ -36,7 +37,7 @@ A gateway's folder can be spared if each of its sets of holders has the archive,
 The entry names the version of the folders that it was judged by, and is void after any other change. So of two holders that return on other folders at once, both wait. In turn, the second waits until the first has been refilled.
 A torn end that only this gateway may have, or a damaged file's last blocks, count as last copies, as for a removal. After a restore, any other gateway may have been its partner, so all must be witnesses.
 
-An aggregator's folder can be spared if all other keepers of its regions are witnesses, and one of them has not itself been emptied since it last fetched from the others. One alone won't do, since a stand-in has nothing of the time before.
+An aggregator's folder can be spared if all other keepers of its regions are witnesses, and one of them has not itself been emptied since it last fetched from the others. One witness alone will do only if it has fetched from a keeper that is away, since a stand-in has nothing of the time before.
 
 **A folder that was given up is another folder when it returns.** If the present one can be spared it is committed again, and the catalogue withdraws any loss that it makes up for. When a disk is mounted over a running node, the node asks while it still serves, and restarts only after the commit. So two holders move one at a time, and nothing has to be brought along.
 

@@ -148,7 +148,6 @@ Seen once or twice, and not traced:
 - A passing run of `streams-block-failover` had one takeover of 10 s, in which no device reverted.
 - On crowded cores, `outage-stays-unknown`, `returning-devices-overshoot-relief`, `reload-takes-cut-secrets` and three cases of held orders were each wrong once.
 - A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark. The model shows it only if all controllers restart, since a new one must first see that the feeder is dark.
-- After both aggregators' disks were mounted late, 15 of 156 windows seemed to lack their reserve.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 

@@ -1,6 +1,6 @@
 //! Which data folder each gateway and aggregator runs on, and the leader's decision to [commit](nordlicht_core::folder) it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::folder::{FolderSeen, Verdict, Wait, needs_committing};
@@ -162,7 +162,12 @@ impl<B: Background> Coordinator<B> {
 
     /// The nodes that have what the state says they have. Each has been heard after `since`, so it has not failed together
     /// with a node that returned then.
-    fn witnesses(&self, now: Mono, since: Mono, cluster: &Cluster) -> BTreeSet<NodeId> {
+    fn witnesses<'a>(
+        &'a self,
+        now: Mono,
+        since: Mono,
+        cluster: &'a Cluster,
+    ) -> BTreeMap<NodeId, Option<&'a AggregatorReport>> {
         let catalogue = &cluster.catalogue;
         let is_checked = |gateway: u16, boot: u64| {
             let disk = catalogue.disks.get(&gateway).filter(|_| !catalogue.is_unchecked(gateway));
@@ -174,7 +179,10 @@ impl<B: Background> Coordinator<B> {
                 && self.is_admitted(*node)
                 && (node.role != Role::Gateway || is_checked(node.index, claim.boot))
         };
-        self.running(now, cluster).filter(is_witness).map(|(node, _)| node).collect()
+        self.running(now, cluster)
+            .filter(is_witness)
+            .map(|(node, claim)| (node, claim.history.as_ref()))
+            .collect()
     }
 }
 

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, has_archive};
 use nordlicht_core::folder::{FolderId, Wait};
+use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::{ClusterMap, NodeId, Role};
-use nordlicht_wire::Window;
+use nordlicht_wire::{RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, State};
@@ -116,17 +117,20 @@ pub fn may_have_served(cluster: &Cluster, node: NodeId) -> bool {
             || is_unheard_since_restore(catalogue, node.index))
 }
 
+/// Each aggregator among them has its last report.
+pub type Witnesses<'a> = BTreeMap<NodeId, Option<&'a AggregatorReport>>;
+
 /// Whether the cluster can do without all that the node has saved.
 pub fn can_spare(
     cluster: &Cluster,
     folders: &Folders,
     node: NodeId,
-    witnesses: &BTreeSet<NodeId>,
+    witnesses: &Witnesses,
 ) -> Result<(), Wait> {
-    let is_away = |index: &u16| !witnesses.contains(&node.role.node(*index));
+    let is_away = |index: &u16| !witnesses.contains_key(&node.role.node(*index));
     let away = match node.role {
         Role::Gateway => needed_gateways(&cluster.catalogue, node.index, is_away),
-        _ => needed_aggregators(&cluster.map, folders, node.index, is_away),
+        _ => needed_aggregators(&cluster.map, folders, node.index, witnesses),
     };
     match away.ok_or(Wait::LastCopy)? {
         away if away.is_empty() => Ok(()),
@@ -174,20 +178,32 @@ fn is_unheard_since_restore(catalogue: &Catalogue, gateway: u16) -> bool {
 
 /// The aggregators that are away, and share a region with this one. None if no other has the history of some region.
 ///
-/// All of a region's others count, since one that stood in while the owners were away has nothing of the time before.
+/// An aggregator that stood in while the owners were away has nothing of the time before. So one witness will do only if it
+/// has fetched the region from a keeper that is now away. Otherwise all other keepers must be witnesses.
 fn needed_aggregators(
     map: &ClusterMap,
     folders: &Folders,
     aggregator: u16,
-    is_away: impl Fn(&u16) -> bool,
+    witnesses: &Witnesses,
 ) -> Option<BTreeSet<u16>> {
+    let is_whole = |keeper: &u16| !folders.lacks_history(Role::Aggregator.node(*keeper));
+    let witness = |keeper: &u16| witnesses.get(&Role::Aggregator.node(*keeper));
     let mut needed = BTreeSet::new();
-    for owners in &map.owners {
+    for (region, owners) in (0..=RegionId::MAX).zip(&map.owners) {
         let keepers = owners.serving.iter().chain(&owners.leaving).copied();
-        if keepers.clone().any(|keeper| keeper == aggregator) {
-            let others = keepers.filter(|keeper| *keeper != aggregator);
-            others.clone().find(|other| !folders.lacks_history(Role::Aggregator.node(*other)))?;
-            needed.extend(others.filter(&is_away));
+        if keepers.clone().all(|keeper| keeper != aggregator) {
+            continue;
+        }
+        let others = keepers.filter(|keeper| *keeper != aggregator);
+        let has_fetched = |keeper: u16| {
+            let held = witness(&keeper).and_then(|report| (*report)?.regions.get(&region));
+            held.is_some_and(|it| {
+                it.fetched_from.iter().any(|from| is_whole(from) && witness(from).is_none())
+            })
+        };
+        others.clone().find(is_whole)?;
+        if !others.clone().filter(is_whole).any(has_fetched) {
+            needed.extend(others.filter(|other| witness(other).is_none()));
         }
     }
     Some(needed)

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, FolderChanges, Founding};
+use nordlicht_coordinator::state::{Command, FolderChanges, Founding, Plan};
 use nordlicht_core::folder::{FolderDuty, FolderId, FolderSeen, Wait};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::message::member::{MemberMessage, Report};
-use nordlicht_core::{Message, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::{Message, NodeId, NodeState, Outbox, Owners, Role};
 
 use crate::disk::Disk;
 use crate::placement::gateway;
@@ -257,11 +257,31 @@ fn an_aggregator_is_spared_only_while_another_has_its_regions_history() {
     world.run(2000);
     assert_eq!([first, second].map(|it| fate(&mut world, it)), [Ok(()), Err(Wait::LastCopy)]);
 
-    let regions = [(0, RegionReport { ready: true, fetched_from: vec![second.index] })].into();
-    let aggregator = Some(AggregatorReport { map_version: world.map().version, regions });
-    let (mut out, report) = (Outbox::default(), Report { aggregator, ..Report::default() });
-    out.send(Role::Coordinator.node(0), Message::Member(MemberMessage::Report(report)));
-    world.send(first, out);
-    world.run(2000);
+    report_fetched(&mut world, first, second);
     assert_eq!(fate(&mut world, second), Ok(()));
+}
+
+#[test]
+fn a_third_aggregator_spares_both_owners_only_if_it_has_fetched_from_one() {
+    let all = [0, 1, 2].map(|it| Role::Aggregator.node(it));
+    let mut founding = Founding::clone(&founding(2, 2, 4, 1));
+    founding.nodes.extend([1, 2].map(|it| (all[usize::from(it)], info(100 + it, it))));
+    let mut world = World::start(Arc::new(founding));
+    let (map_version, owners) = (world.map().version, Owners { serving: vec![0, 1, 2], ..Owners::default() });
+    world.commit(&Command::Plan(Plan { map_version, owners: vec![(0, owners)], ..Plan::default() }));
+    all[..2].iter().for_each(|it| drop(restart_empty(&mut world, *it, 7)));
+    world.run(3000);
+    assert_eq!(fate(&mut world, all[0]), away(&[all[1]]));
+    report_fetched(&mut world, all[2], all[1]);
+    assert_eq!(all.map(|it| fate(&mut world, it)), [Ok(()), Ok(()), Ok(())]);
+}
+
+/// The aggregator tells the leader that it has fetched region 0 from another.
+fn report_fetched(world: &mut World, aggregator: NodeId, from: NodeId) {
+    let regions = [(0, RegionReport { ready: true, fetched_from: vec![from.index] })].into();
+    let history = Some(AggregatorReport { map_version: world.map().version, regions });
+    let (mut out, report) = (Outbox::default(), Report { aggregator: history, ..Report::default() });
+    out.send(Role::Coordinator.node(0), Message::Member(MemberMessage::Report(report)));
+    world.send(aggregator, out);
+    world.run(2000);
 }
