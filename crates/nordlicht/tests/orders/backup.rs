@@ -99,6 +99,8 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
         files.extend(documented.clone());
         cluster.put_files(node, &files);
     }
+    // Their folders are newer than that backup.
+    cluster.use_disks(&[Role::Gateway, Role::Aggregator]);
     assert_starts_stopped(&mut cluster);
     assert_eq!(cluster.audit()[0], "default limit 3000 W for each device");
     assert!(cluster.await_running().map_version > version);
