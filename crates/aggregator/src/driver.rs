@@ -246,6 +246,7 @@ fn report(node: &Node, store: &HistoryStore, api: &Api) -> Report {
     api.archive_gauges.add_to(node.now(), &mut report);
     store.watch(node.now());
     store.add_to(&mut report);
+    api.add_health_to(&mut report);
     report.counters.insert("api_requests".to_owned(), api.requests.load(Relaxed));
     report.counters.insert("api_turned_away".to_owned(), api.admission.turned_away());
     report

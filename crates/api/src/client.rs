@@ -1,9 +1,10 @@
 //! A blocking client for the HTTP API, which fails over between a cluster's aggregators.
 
 mod bearer;
+mod connections;
 mod order;
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::path::Path;
@@ -12,7 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use nordlicht_core::Roster;
+use nordlicht_core::{NodeId, Roster};
 use nordlicht_core::roster::Listing;
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
@@ -27,6 +28,7 @@ pub use self::order::Ticket;
 pub use crate::error::Error;
 use crate::failover::{self, Pulse};
 use crate::reply::*;
+use crate::request::{ANSWERED_BY, CLUSTER_TIME};
 
 /// How long an aggregator may take over an answer from its memory, before the next one is asked.
 const QUICK: Duration = Duration::from_secs(1);
@@ -92,7 +94,7 @@ impl Client {
             .http_status_as_error(false)
             .timeout_connect(Some(QUICK));
         Ok(Self {
-            agent: config.build().into(),
+            agent: connections::new_agent(config.build()),
             urls: urls.into(),
             first: Arc::default(),
             bearer: bearer.into(),
@@ -118,6 +120,30 @@ impl Client {
     /// A client that asks only the aggregator at `urls()[index]`.
     pub fn only(&self, index: usize) -> Self {
         Self { urls: [self.urls[index].clone()].into(), first: Arc::default(), ..self.clone() }
+    }
+
+    /// The aggregators among `nodes` whose public address this client uses, and doesn't reach.
+    pub fn unreached(&self, nodes: &[Node]) -> Vec<NodeId> {
+        let is_unreached = |node: &&Node| {
+            let mut urls = self.urls.iter();
+            node.public.is_some_and(|public| urls.any(|url| url.ends_with(&format!("//{public}")) && !self.reaches(url)))
+        };
+        nodes.iter().filter(is_unreached).map(Node::node_id).collect()
+    }
+
+    /// A certificate that is not trusted counts too, since a rolling restart is what renews it.
+    fn reaches(&self, url: &str) -> bool {
+        let request = self.agent.get(format!("{url}/healthz")).config();
+        match request.timeout_global(Some(2 * QUICK)).build().call() {
+            Ok(_) => true,
+            Err(ureq::Error::Io(error)) => error.kind() == ErrorKind::InvalidData,
+            Err(error) => matches!(error, ureq::Error::Rustls(_)),
+        }
+    }
+
+    /// A client that uses none of this one's connections.
+    fn with_new_connections(&self) -> Self {
+        Self { agent: connections::new_agent(self.agent.config().clone()), ..self.clone() }
     }
 
     pub fn status(&self) -> Result<Status, Error> {
@@ -245,12 +271,11 @@ impl Client {
         scope: Scope,
         duration: Duration,
     ) -> Result<impl Iterator<Item = Result<LiveEvent, Error>> + use<>, Error> {
-        let response = self.ask(
-            Self::pulse,
+        let response = self.read(
             |_| false,
             move |client, url| {
                 let path = format!("/v1/{}/live", scope.name());
-                checked(client.bearer.authorise((Method::GET, &path), duration, |bearer| {
+                let response = checked(client.bearer.authorise((Method::GET, &path), duration, |bearer| {
                     let request =
                         client.agent.get(format!("{url}{path}")).header("authorization", bearer).config();
                     request
@@ -258,7 +283,9 @@ impl Client {
                         .timeout_recv_body(Some(duration))
                         .build()
                         .call()
-                }))
+                }))?;
+                let is_stream = response.body().mime_type() == Some("text/event-stream");
+                if is_stream { Ok(response) } else { Err(refusal(response)) }
             },
         )?;
         let lines = BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok);
@@ -278,7 +305,7 @@ impl Client {
         stale: impl Fn(&T) -> R,
     ) -> Result<T, Error> {
         let path = path.to_owned();
-        self.ask(Self::pulse, stale, move |client, url| decode(checked(client.fetch(url, &path, patience))?))
+        self.read(stale, move |client, url| decode(checked(client.fetch(url, &path, patience))?))
     }
 
     fn fetch(&self, url: &str, path: &str, patience: Duration) -> Result<Response<Body>, ureq::Error> {
@@ -290,7 +317,23 @@ impl Client {
     }
 
     fn pulse(&self, url: &str) -> Pulse {
-        self.fetch(url, "/v1/token", PULSE).map_or(Pulse::Silent, |_| Pulse::Well)
+        match self.fetch(url, "/v1/token", PULSE) {
+            Ok(response) if response.status().is_success() || is_aggregators(&response) => Pulse::Well,
+            _ => Pulse::Silent,
+        }
+    }
+
+    /// Asks all addresses, and if none answers, asks again on new connections. The old connections may have died, or lead
+    /// to the wrong one of several aggregators that share an address.
+    fn read<T: Send + 'static, R: Default + Ord>(
+        &self,
+        stale: impl Fn(&T) -> R,
+        call: impl Fn(&Self, &str) -> Result<T, Error> + Clone + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        match self.ask(Self::pulse, &stale, call.clone()) {
+            Err(Error::Unavailable(_)) => self.with_new_connections().ask(Self::pulse, stale, call),
+            outcome => outcome,
+        }
     }
 
     fn ask<T: Send + 'static, R: Default + Ord>(
@@ -347,14 +390,19 @@ fn checked(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body
     if response.status().is_success() { Ok(response) } else { Err(refusal(response)) }
 }
 
+/// Whether an aggregator wrote the reply, and not a proxy before it. Those of 0.5 show that only by telling the time.
+fn is_aggregators(response: &Response<Body>) -> bool {
+    [ANSWERED_BY, CLUSTER_TIME].into_iter().any(|header| response.headers().contains_key(header))
+}
+
+/// Only an aggregator can find fault with a request. A proxy's reply says nothing of the other addresses.
 fn refusal(response: Response<Body>) -> Error {
-    let status = response.status();
-    let problem =
-        decode(response).unwrap_or_else(|_| Problem { error: status.to_string(), lines: Vec::new() });
-    if status.is_client_error() {
-        Error::Refused { status: status.as_u16(), problem }
-    } else {
-        Error::Unavailable(problem.error)
+    let (status, is_aggregators) = (response.status(), is_aggregators(&response));
+    match decode::<Problem>(response) {
+        Ok(problem) if !status.is_client_error() => Error::Unavailable(problem.error),
+        Ok(problem) if is_aggregators => Error::Refused { status: status.as_u16(), problem },
+        Ok(problem) => unavailable(format!("{status}, which may be a proxy's: {}", problem.error)),
+        Err(_) => unavailable(format!("{status}, which no aggregator wrote")),
     }
 }
 

@@ -1,8 +1,12 @@
 //! Which aggregator a client asks next, and when.
 //!
-//! An answer can rightly take minutes, so no timeout tells a busy aggregator from a paused one. A slow one has its
-//! pulse taken instead. If that fails, the next is asked too, and whichever answers first is used.
+//! An answer to a read can rightly take minutes, so no timeout tells a busy aggregator from a paused one. A slow one has
+//! its pulse taken instead. If that fails, the next is asked too, and whichever answers first is used.
+//!
+//! A pulse may take another connection than the request, and reach another aggregator behind the same address. That is
+//! too little for a stop. An order is small and acts once, so it is simply sent again until it is answered.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -10,7 +14,11 @@ use crate::error::Error;
 
 const PULSE_EVERY: Duration = Duration::from_millis(300);
 /// How long it waits once no aggregator is left to ask, and those that owe an answer are silent.
-const LAST_WAIT: Duration = Duration::from_secs(3);
+pub const LAST_WAIT: Duration = Duration::from_secs(3);
+/// The copies of an order that are sent before it fails, unless there are more addresses than that.
+const COPIES: usize = 8;
+/// The time between two copies of an order, while the last has no answer.
+const COPY_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pulse {
@@ -60,6 +68,65 @@ pub fn ask<T: Send + 'static, R: Default + Ord>(
     }
     causes.extend(asked.into_iter().map(|index| format!("{}: it doesn't respond", urls[index])));
     best.ok_or_else(|| Error::Unavailable(causes.join("; ")))
+}
+
+/// The first answer to any copy of an order, with its place in `urls`. The copies go round the addresses.
+/// A call that is left behind runs on, on its own thread, until its own timeout.
+pub fn insist<T: Send + 'static>(
+    urls: &[String],
+    first: usize,
+    pulse: impl Fn(&str) -> Pulse,
+    call: impl Fn(&str) -> Result<T, Error> + Send + Sync + 'static,
+) -> Result<(usize, T), Error> {
+    let copies = COPIES.max(urls.len());
+    let (call, (post, outcomes)) = (Arc::new(call), mpsc::sync_channel(copies));
+    let mut turns = (first..first + copies).map(|turn| turn % urls.len());
+    // The address of each copy that has no answer yet.
+    let mut owing = Vec::new();
+    let (mut causes, mut bad_token, mut heard) = (BTreeMap::new(), None, Instant::now());
+    // An aggregator that has missed a change of keys refuses a token that the others take.
+    let mut refusing = BTreeSet::new();
+    loop {
+        let turn = turns.find(|index| !refusing.contains(index));
+        if let Some(index) = turn {
+            let (call, post, url) = (call.clone(), post.clone(), urls[index].clone());
+            std::thread::spawn(move || post.send((index, call(&url))));
+            owing.push(index);
+        } else if owing.is_empty() {
+            break;
+        }
+        let Ok((index, outcome)) = outcomes.recv_timeout(COPY_EVERY) else {
+            let is_alive = |index: &usize| pulse(&urls[*index]) != Pulse::Silent;
+            if turn.is_none() && BTreeSet::from_iter(&owing).into_iter().any(is_alive) {
+                heard = Instant::now();
+            } else if turn.is_none() && heard.elapsed() > LAST_WAIT {
+                break;
+            }
+            continue;
+        };
+        owing.swap_remove(owing.iter().position(|it| *it == index).expect("only a copy is answered"));
+        match outcome {
+            Ok(reply) => return Ok((index, reply)),
+            Err(Error::Unavailable(cause)) => _ = causes.insert(index, cause),
+            Err(refused @ Error::Refused { status: 401, .. }) => {
+                refusing.insert(index);
+                bad_token = Some(refused);
+            }
+            Err(refused) => return Err(refused),
+        }
+    }
+    // A refusal promises that the order has had no effect, which a copy without an answer may have had.
+    if let Some(refused) = bad_token {
+        if causes.is_empty() && owing.is_empty() {
+            return Err(refused);
+        }
+        causes.extend(refusing.into_iter().map(|index| (index, refused.to_string())));
+    }
+    for index in owing {
+        causes.entry(index).or_insert_with(|| "it doesn't respond".to_owned());
+    }
+    let causes = Vec::from_iter(causes.into_iter().map(|(index, cause)| format!("{}: {cause}", urls[index])));
+    Err(Error::Unavailable(causes.join("; ")))
 }
 
 #[cfg(test)]

@@ -12,6 +12,8 @@ pub const GIVEN_AT: &str = "given-at";
 pub const IF_UNCHANGED: &str = "if-unchanged";
 /// The header in which a reply tells cluster time.
 pub const CLUSTER_TIME: &str = "cluster-time";
+/// The aggregator that wrote a reply, such as `aggregator:1`. A proxy's own replies lack it.
+pub const ANSWERED_BY: &str = "answered-by";
 /// The header in which a reply tells the version of the aggregator's map.
 pub const MAP_VERSION: &str = "map-version";
 /// The header in which a 401 tells the time by which tokens expire.

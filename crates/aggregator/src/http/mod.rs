@@ -12,6 +12,7 @@ mod dispatch;
 mod effect;
 mod enrol;
 mod failure;
+mod health;
 mod lanes;
 mod metrics;
 mod nodes;
@@ -39,14 +40,15 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
 use lanes::Lane;
 use nordlicht_api::reply::{POSTCARD, Preview};
-use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT, IF_UNCHANGED, MAP_VERSION};
+use nordlicht_api::request::{ANSWERED_BY, CLUSTER_TIME, GIVEN_AT, IF_UNCHANGED, MAP_VERSION};
+use nordlicht_core::message::member::Report;
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
@@ -72,6 +74,7 @@ type Routes = OpenApiRouter<Arc<Api>>;
 
 pub struct Api {
     url: String,
+    name: HeaderValue,
     node: Handle,
     token_key: VerifyingKey,
     views: Views,
@@ -96,6 +99,7 @@ impl Api {
         let scheme = if config.spec().is_plain() { "http" } else { "https" };
         Ok(Arc::new(Self {
             url: format!("{scheme}://{}", config.public.unwrap_or(listen)),
+            name: config.id.to_string().try_into()?,
             token_key: config.secrets.token_public_key()?,
             views,
             store,
@@ -108,6 +112,10 @@ impl Api {
             admission: Arc::default(),
             requests: AtomicU64::new(0),
         }))
+    }
+
+    pub fn add_health_to(&self, report: &mut Report) {
+        crate::query::health::add_to(self.views.borrow().as_deref(), report);
     }
 
     fn view(&self) -> Result<Arc<View>, Failure> {
@@ -156,21 +164,14 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
     ([(header::CONTENT_TYPE, media_type)], bytes).into_response()
 }
 
-/// A client dates its orders by this.
-async fn tell_time(State(api): State<Arc<Api>>, mut response: Response) -> Response {
+/// Adds the headers by which a client tells the reply from a proxy's, and dates its orders.
+async fn stamp(State(api): State<Arc<Api>>, mut response: Response) -> Response {
+    response.headers_mut().insert(ANSWERED_BY, api.name.clone());
     if let Ok(view) = api.view() {
         response.headers_mut().insert(CLUSTER_TIME, view.time_at(api.node.now()).ms().into());
         response.headers_mut().insert(MAP_VERSION, view.map.version.into());
     }
     response
-}
-
-/// For a load balancer, so it needs no token and tells nothing of the fleet.
-async fn healthz(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
-    if api.node.now() >= api.fresh_view().await?.tokens_until {
-        return Err(Failure::unavailable("this aggregator is cut off"));
-    }
-    Ok("ok\n")
 }
 
 fn router(api: Arc<Api>) -> Router {
@@ -202,16 +203,17 @@ fn router(api: Arc<Api>) -> Router {
     let [key, given, unchanged] = ["idempotency-key", GIVEN_AT, IF_UNCHANGED].map(HeaderName::from_static);
     let headers = [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given, unchanged];
     let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
-    let origins = origins.expose_headers([header::ETAG, HeaderName::from_static(CLUSTER_TIME)]);
+    let origins = origins.expose_headers(["etag", CLUSTER_TIME, ANSWERED_BY].map(HeaderName::from_static));
     router
         .route_layer(axum::middleware::from_fn_with_state(rules, strict::check))
         .route("/openapi.json", get(|| async { ([(header::CONTENT_TYPE, "application/json")], document) }))
-        .route("/healthz", get(healthz))
+        .route("/healthz", get(health::healthz))
         .merge(console::routes())
         .fallback(unknown)
         .layer(axum::middleware::map_response(failure::as_problem))
-        .layer(axum::middleware::map_response_with_state(api.clone(), tell_time))
+        .layer(axum::middleware::map_response_with_state(api.clone(), stamp))
         .layer(DefaultBodyLimit::max(MAX_ORDER_BYTES))
         .layer(origins.max_age(Duration::from_secs(3600)))
+        .layer(axum::middleware::from_fn_with_state(api.clone(), health::answer_options))
         .with_state(api)
 }

@@ -3,6 +3,7 @@
 pub(crate) mod access;
 pub(crate) mod asking;
 pub(crate) mod consequences;
+pub(crate) mod health;
 pub(crate) mod in_force;
 mod key_change;
 pub(crate) mod marks;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -10,8 +11,8 @@ use serde::de::DeserializeOwned;
 use ureq::Body;
 use ureq::http::{Method, Response};
 
-use super::{Client, Error, PULSE, SLOW, checked, decode, unavailable};
-use crate::failover::Pulse;
+use super::{Client, Error, PULSE, SLOW, checked, decode, is_aggregators, unavailable};
+use crate::failover::{self, Pulse};
 use crate::reply::Nodes;
 use crate::request::{CLUSTER_TIME, GIVEN_AT, MAP_VERSION};
 
@@ -109,6 +110,8 @@ impl Client {
         self.send_order(&Ticket::now(), Some(map_version), path, media_type, body)
     }
 
+    /// An order has connections of its own, since an old one may have died unnoticed. Closing them at the end withdraws
+    /// the copies that still wait in other aggregators.
     fn send_order<T: DeserializeOwned + Send + 'static>(
         &self,
         ticket: &Ticket,
@@ -117,13 +120,30 @@ impl Client {
         media_type: &str,
         body: &[u8],
     ) -> Result<T, Error> {
+        let client = self.with_new_connections();
+        let outcome = client.send_until_placed(ticket, after, path, media_type, body);
+        client.agent.shutdown();
+        outcome
+    }
+
+    /// Sends the order again with the version and the date that each 412 tells.
+    fn send_until_placed<T: DeserializeOwned + Send + 'static>(
+        &self,
+        ticket: &Ticket,
+        after: Option<u64>,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
         let (body, is_file) = (Arc::<[u8]>::from(body), media_type == "text/csv");
-        let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
+        let patience = if is_file { 4 * SLOW } else { SLOW / 2 };
         // A refusal tells the version and the time too, and needs no room among the readers. But a file should go only once.
         let (version, span) = if is_file { self.present(ticket.decided)? } else { (0, 0..=0) };
         let (mut seen, mut given, mut datings) = (after.unwrap_or(version), *span.start(), 0);
         let choose = |span: &Span| self.dates.choose(path, ticket, span);
-        while began.elapsed() < patience {
+        // The first 412 only tells the version, however late it comes. Only later ones show other orders.
+        let mut first_told: Option<Instant> = None;
+        loop {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
             let Ticket { key, decided } = ticket.clone();
             let send = move |client: &Self, url: &str| {
@@ -138,11 +158,12 @@ impl Client {
                     request.config().timeout_global(Some(patience)).build().send(&body[..])
                 });
                 match response {
-                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, decided, asked))),
+                    Ok(response) if response.status() == 412 && is_aggregators(&response) => Ok(Err(Late::of(response, decided, asked))),
                     response => decode(checked(response)?).map(Ok),
                 }
             };
-            let late = match self.ask(Self::pulse_for_orders, |_| false, send)? {
+            let outcome = if is_file { self.ask(Self::pulse_for_files, |_| false, send) } else { self.insist(send) };
+            let late = match outcome? {
                 Ok(reply) => return Ok(reply),
                 Err(late) => late,
             };
@@ -150,9 +171,21 @@ impl Client {
             if datings > DATINGS || after.is_some() && late.map_version.is_some() {
                 return Err(late.refusal);
             }
+            if late.map_version.is_some() && first_told.get_or_insert_with(Instant::now).elapsed() >= patience {
+                return Err(unavailable("other orders on the same subject kept coming first"));
+            }
             (seen, given) = (late.map_version.unwrap_or(seen), given.max(choose(&late.given)));
         }
-        Err(unavailable("other orders on the same subject kept coming first"))
+    }
+
+    fn insist<T: Send + 'static>(
+        &self,
+        call: impl Fn(&Self, &str) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let (client, first) = (self.clone(), self.first.load(Relaxed));
+        let (index, reply) = failover::insist(&self.urls, first, |url| self.pulse(url), move |url| call(&client, url))?;
+        self.first.store(index, Relaxed);
+        Ok(reply)
     }
 
     /// The map's version, and the date of an order. Even an aggregator that has no room for the request tells them.
@@ -163,11 +196,11 @@ impl Client {
             let given = span(&response, decided, asked);
             Ok((number(&response, MAP_VERSION).ok_or_else(|| super::refusal(response))?, given))
         };
-        self.ask(Self::pulse, |_| false, call)
+        self.read(|_| false, call)
     }
 
-    /// An order also needs the coordinators' leader.
-    fn pulse_for_orders(&self, url: &str) -> Pulse {
+    /// A file also needs the coordinators' leader.
+    fn pulse_for_files(&self, url: &str) -> Pulse {
         let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
         let nodes = checked(Ok(response)).and_then(decode::<Nodes>);
         if nodes.is_ok_and(|it| it.nodes.iter().any(|node| node.leader)) {
