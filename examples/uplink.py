@@ -11,8 +11,9 @@ import struct
 import threading
 import time
 
-SILENCE_S, TRIAL_S, STALL_S = 2, 10, 5
-ASKING, ANSWERS, ROUTE = (0x10, 0x50, 0xE0, 0xF0), (0x20, 0x60), 0x40
+SILENCE_S, TRIAL_S, STALL_S, PORT_PATIENCE_S = 2, 10, 5, 10
+ACK, ROUTE, WELCOME, COMMAND = 0x20, 0x40, 0x60, 0x80
+ASKING, ANSWERS = (0x10, 0x50, 0xE0, 0xF0), (ACK, WELCOME)
 OF_RELAYS = (0x50, 0x60, 0x80, 0x90, 0xC0)
 
 
@@ -95,30 +96,63 @@ class Lane:
                 received = received[end:]
 
 
+class PortWatch:
+    """Says when a lane needs a new UDP port. See "Changing your port" in docs/protocol.md."""
+
+    def __init__(self) -> None:
+        self.since, self.asked, self.welcomes = math.inf, 0, 0
+
+    def needs_new_port(self, frame: bytes) -> bool:
+        if frame[0] & 0xF0 not in ASKING:
+            return False
+        now, is_dead = time.monotonic(), False
+        if now - self.since >= PORT_PATIENCE_S:
+            is_dead = 3 * self.welcomes < self.asked
+            self.since, self.asked, self.welcomes = math.inf, 0, 0
+        self.since, self.asked = min(self.since, now), self.asked + 1
+        return is_dead
+
+    def on_received(self, datagram: bytes) -> None:
+        if datagram[0] & 0xF0 in (ACK, COMMAND):
+            self.since, self.asked, self.welcomes = math.inf, 0, 0
+        self.welcomes += datagram[0] & 0xF0 == WELCOME
+
+
 class Uplink:
     def __init__(self, tunnels: list[str], authority: str | None, name: str | None = None) -> None:
         # Any server may have either version of IP.
         self.is_dual = socket.has_dualstack_ipv6()
-        self.udp = socket.socket(socket.AF_INET6 if self.is_dual else socket.AF_INET, socket.SOCK_DGRAM)
-        if self.is_dual:
-            self.udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        # By whether the lane is that of the relays. Both have one socket until either needs a new port.
+        self.udp, self.watches = [self.open_socket()] * 2, [PortWatch(), PortWatch()]
         self.lanes = {of_relays: Lane(tunnels, authority, name) for of_relays in (False, True) if tunnels}
 
+    def open_socket(self) -> socket.socket:
+        udp = socket.socket(socket.AF_INET6 if self.is_dual else socket.AF_INET, socket.SOCK_DGRAM)
+        if self.is_dual:
+            udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        return udp
+
     def send(self, frame: bytes, server: tuple[str, int]) -> None:
-        host, port = server
-        mapped, lane = host if ":" in host else f"::ffff:{host}", self.lanes.get(frame[0] & 0xF0 in OF_RELAYS)
+        (host, port), of_relays = server, frame[0] & 0xF0 in OF_RELAYS
+        mapped, lane = host if ":" in host else f"::ffff:{host}", self.lanes.get(of_relays)
         with contextlib.suppress(OSError):  # A link that is down is loss like any other.
             if lane and lane.tunnels(frame, server):
                 lane.end.send(
                     ipaddress.ip_address(mapped).packed + struct.pack("<H", port) + frame, socket.MSG_DONTWAIT
                 )
             else:
-                self.udp.sendto(frame, (mapped if self.is_dual else host, port))
+                if self.watches[of_relays].needs_new_port(frame):
+                    old, self.udp[of_relays] = self.udp[of_relays], self.open_socket()
+                    if old not in self.udp:
+                        old.close()
+                self.udp[of_relays].sendto(frame, (mapped if self.is_dual else host, port))
 
     def receive(self, wait_s: float) -> bytes | None:
-        for source in select.select([self.udp, *(lane.end for lane in self.lanes.values())], [], [], wait_s)[0]:
+        for source in select.select([*self.udp, *(lane.end for lane in self.lanes.values())], [], [], wait_s)[0]:
             datagram = source.recv(1200)
+            if datagram and source in self.udp:
+                self.watches[datagram[0] & 0xF0 in OF_RELAYS].on_received(datagram)
             if datagram and (lane := self.lanes.get(datagram[0] & 0xF0 in OF_RELAYS)):
-                lane.on_received(datagram, source is self.udp)
+                lane.on_received(datagram, source in self.udp)
             return datagram
         return None

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness import Deployment, Fleet, Json, wait_for
+from harness.home_firewall import GROUP, TO_DEVICES, follow_devices
 
 from . import mqtt_battery
 from .inverter import Inverter
@@ -74,7 +75,7 @@ class Home:
 
     def start_agent(self) -> None:
         with self.log.open("a") as log:
-            self.agent = subprocess.Popen(self.command, stderr=log)
+            self.agent = subprocess.Popen(self.command, stderr=log, group=GROUP)
 
     def kill_agent(self) -> None:
         self.agent.kill()
@@ -85,7 +86,8 @@ class Home:
 
     def to_agent(self) -> str:
         """In nft's terms, the datagrams for its devices."""
-        return f"udp dport {set(self.agent_ports())}"
+        follow_devices(self.agent_ports())
+        return TO_DEVICES
 
     def set_frequency(self, hz: float) -> None:
         for id in NATIVE:

@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from harness import DeviceProcess, wait_for
+from harness.home_firewall import FROM_DEVICES, TO_DEVICES, follow_devices
 
 from .home import STEERED, Home, udp_ports
 from .plant import RATED_W
@@ -81,7 +82,8 @@ class Agent(unittest.TestCase):
         home.wait_for_power(half_way)
         time.sleep(4)
         self.assertFalse(home.cluster.get("/v1/regions/0")["dispatch_missed"])
-        with dropping(f"udp sport {set(home.agent_ports())} udp dport {home.cluster.gateway_ports()}"):
+        follow_devices(home.agent_ports())
+        with dropping(f"{FROM_DEVICES} udp dport {home.cluster.gateway_ports()}"):
             time.sleep(4)
             home.wait_for_power(half_way)
 
@@ -106,7 +108,8 @@ class Agent(unittest.TestCase):
         python = DeviceProcess(cluster, python_id)
         self.addCleanup(python.stop)
         wait_for("UDP", lambda: connections() == {"direct"}, 60)
-        with dropping(f"udp dport { {*home.agent_ports(), *udp_ports(python.process.pid)} }"):
+        follow_devices([*home.agent_ports(), *udp_ports(python.process.pid)])
+        with dropping(TO_DEVICES):
             wait_for("the tunnel", lambda: connections() == {"tunnel"}, 60)
             home.set_frequency(50.0)
             home.wait_for_default()

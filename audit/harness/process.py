@@ -8,6 +8,7 @@ from pathlib import Path
 from device import save
 
 from .cluster import Cluster, Json
+from .home_firewall import GROUP
 
 FIRMWARE = Path(__file__).resolve().parents[2] / "examples" / "device.py"
 
@@ -30,7 +31,8 @@ class DeviceProcess:
     def start(self) -> None:
         with self.log.open("a") as log:
             print(json.dumps({"event": "boot"}), file=log, flush=True)
-            self.process = subprocess.Popen([sys.executable, FIRMWARE, self.keys, "--meter", self.meter], stdout=log)
+            command = [sys.executable, str(FIRMWARE), str(self.keys), "--meter", str(self.meter)]
+            self.process = subprocess.Popen(command, stdout=log, group=GROUP)
 
     def events(self, event: str | None = None, since: int = 0, **facts: object) -> list[Json]:
         """The events with these facts, from position `since` in the log on."""

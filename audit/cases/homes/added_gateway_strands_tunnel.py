@@ -7,6 +7,7 @@ import time
 
 from agent.home import TUNNEL, udp_ports
 from harness import Deployment, DeviceProcess, Fleet, wait_for
+from harness.home_firewall import FROM_DEVICES, TO_DEVICES, follow_devices
 
 from ..case import NoVerdict, Stage, Wrong, case
 
@@ -27,8 +28,8 @@ def added_gateway_strands_tunnel(stage: Stage) -> Wrong | None:
     fleet.wait_until_steady()
     devices = [DeviceProcess(cluster, id) for id in ids]
     wait_for("acks by UDP", lambda: all(it.events("acked") for it in devices))
-    ports = {port for it in devices for port in udp_ports(it.process.pid)}
-    stage.drop(f"udp sport {ports}", f"udp dport {ports}")
+    follow_devices(port for it in devices for port in udp_ports(it.process.pid))
+    stage.drop(FROM_DEVICES, TO_DEVICES)
     wait_for("the tunnel", lambda: all(cluster.get(f"/v1/devices/{id}")["connection"] == "tunnel" for id in ids))
 
     with (file := stage.folder / "cluster.toml").open("a") as text:

@@ -8,6 +8,7 @@ import time
 
 from agent.home import udp_ports
 from harness import wait_for, within
+from harness.home_firewall import FROM_DEVICES, TO_DEVICES, follow_devices
 from harness.network import drop
 
 from ..case import Stage, Wrong, case, verdict
@@ -21,9 +22,10 @@ def routes_keep_device_from_tunnel(stage: Stage) -> Wrong | None:
     start_tunnel(cluster)
     agent, _ = start_agent(cluster, [20])
     wait_for("UDP", lambda: way(cluster, 20) == "direct")
-    [port], owner = udp_ports(agent.pid), cluster.get("/v1/devices/20")["gateway"]
+    follow_devices(udp_ports(agent.pid))
+    owner = cluster.get("/v1/devices/20")["gateway"]
     blocked = cluster.gateway_ports() if stage.control else {cluster.port(f"gateway:{owner}")}
-    drop(f"udp sport {port} udp dport {blocked}", f"udp dport {port} udp sport {blocked}")
+    drop(f"{FROM_DEVICES} udp dport {blocked}", f"{TO_DEVICES} udp sport {blocked}")
     time.sleep(8)
     is_saved = within(60, lambda: way(cluster, 20) != "silent")
     return verdict(

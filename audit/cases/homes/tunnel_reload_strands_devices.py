@@ -11,6 +11,7 @@ from typing import Any
 
 from agent.home import udp_ports
 from harness import Deployment, Json, wait_for, within
+from harness.home_firewall import FROM_DEVICES, TO_DEVICES, follow_devices
 from harness.network import drop
 from harness.procedures import describe
 
@@ -38,7 +39,8 @@ def tunnel_reload_strands_devices(stage: Stage) -> Wrong | None:
     fleet.switch_on(id + n for id in ids for n in range(1, 6))
     agent, _ = start_agent(cluster, ids)
     wait_for("UDP", lambda: all(way(cluster, id) == "direct" for id in ids))
-    drop(*(f"udp {end} {set(udp_ports(agent.pid))}" for end in ("sport", "dport")), heals=False)
+    follow_devices(udp_ports(agent.pid))
+    drop(FROM_DEVICES, TO_DEVICES, heals=False)
     wait_for("the tunnel", lambda: all(way(cluster, id) == "tunnel" for id in ids))
 
     public = "127.0.4.2:13001" if stage.control else "[::1]:13001"

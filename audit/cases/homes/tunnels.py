@@ -7,6 +7,7 @@ from agent.home import udp_ports
 from agent.inverter import Inverter
 from agent.plant import Plant
 from harness import Cluster, Deployment
+from harness.home_firewall import FROM_DEVICES, GROUP, TO_DEVICES, follow_devices
 from harness.network import drop
 
 from ..case import Stage
@@ -16,8 +17,9 @@ TUNNEL = '[[tunnel]]\nname = "a"\npublic = "127.0.9.1:443"\n'
 
 
 def block_udp(process: subprocess.Popen[bytes], ways: Iterable[str] = ("sport", "dport"), hook: str = "input") -> None:
-    """That of one device's process."""
-    drop(*(f"udp {way} {set(udp_ports(process.pid))}" for way in ways), hook=hook)
+    """That of a device's process, on any port. It must be the only process of its `GROUP`."""
+    follow_devices(udp_ports(process.pid))
+    drop(*({"sport": FROM_DEVICES, "dport": TO_DEVICES}[way] for way in ways), hook=hook)
 
 
 def start_tunnel(cluster: Cluster, name: str = "a") -> subprocess.Popen[bytes]:
@@ -33,7 +35,7 @@ def start_agent(cluster: Cluster, ids: Sequence[int]) -> tuple[subprocess.Popen[
         config += f'[[appliance]]\nkeys = "{id}.json"\ndelay_ms = 400\n'
         config += f'sunspec = {{ address = "127.0.0.1:{5000 + id}", poll_ms = 100 }}\n'
     (cluster.folder / "agent.toml").write_text(config)
-    return subprocess.Popen([cluster.binary, "agent", "--config", cluster.folder / "agent.toml"]), plants
+    return subprocess.Popen([cluster.binary, "agent", "--config", cluster.folder / "agent.toml"], group=GROUP), plants
 
 
 def beside_a_tunnel(stage: Stage) -> tuple[Deployment, subprocess.Popen[bytes], Plant]:

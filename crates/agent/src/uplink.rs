@@ -2,9 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use nordlicht_device::{Fallback, Lane};
+use nordlicht_device::{Fallback, Lane, PortWatch};
 use nordlicht_tunnel::{Dialler, open_socket};
 use nordlicht_wire::wrap_envelope;
 use socket2::SockRef;
@@ -16,7 +17,8 @@ use crate::flash::Keys;
 use crate::now;
 
 pub struct Uplink {
-    socket: UdpSocket,
+    /// By [`Lane`]. Both have the same socket until one of them needs a new port.
+    sockets: [(Arc<UdpSocket>, PortWatch); 2],
     /// By [`Lane`]. Empty if the cluster has no tunnel.
     lanes: Vec<(Fallback, Sender<Vec<u8>>)>,
     from_tunnel: Receiver<Vec<u8>>,
@@ -34,8 +36,9 @@ impl Uplink {
                 .context("bad `tunnel_authority` or `tunnel_name`")?;
             lanes.resize_with(2, || (Fallback::default(), dialler.lane(down.clone())));
         }
-        let socket = open_socket().context("cannot open a UDP socket")?;
-        Ok(Self { socket, lanes, from_tunnel, is_tunnelled: false })
+        let socket = Arc::new(open_socket().context("cannot open a UDP socket")?);
+        let sockets = [socket.clone(), socket].map(|socket| (socket, PortWatch::default()));
+        Ok(Self { sockets, lanes, from_tunnel, is_tunnelled: false })
     }
 
     /// The device treats a failure as any other lost datagram.
@@ -44,17 +47,30 @@ impl Uplink {
             && fallback.tunnels(now(), server, frame)
         {
             _ = tunnel.try_send([&wrap_envelope(server), frame].concat());
-        } else if let Err(error) = SockRef::from(&self.socket).send_to(frame, &server.into()) {
+        } else if let Err(error) = self.send_by_udp(server, frame) {
             debug!("cannot send to {server}: {error}");
         }
     }
 
+    fn send_by_udp(&mut self, server: SocketAddr, frame: &[u8]) -> io::Result<usize> {
+        let (socket, watch) = &mut self.sockets[Lane::of(frame) as usize];
+        if watch.needs_new_port(now(), frame) {
+            debug!(lane = ?Lane::of(frame), "no answer comes, so it takes a new port");
+            *socket = Arc::new(open_socket()?);
+        }
+        SockRef::from(&**socket).send_to(frame, &server.into())
+    }
+
     pub async fn receive(&mut self) -> io::Result<Vec<u8>> {
-        let mut buffer = [0; 1500];
+        let [(of_gateways, _), (of_relays, _)] = &self.sockets;
         let (datagram, by_udp) = tokio::select! {
-            length = self.socket.recv(&mut buffer) => (buffer[..length?].to_vec(), true),
+            datagram = receive_from(of_gateways) => (datagram?, true),
+            datagram = receive_from(of_relays) => (datagram?, true),
             Some(datagram) = self.from_tunnel.recv() => (datagram, false),
         };
+        if by_udp {
+            self.sockets[Lane::of(&datagram) as usize].1.on_received(&datagram);
+        }
         if let Some((fallback, _)) = self.lanes.get_mut(Lane::of(&datagram) as usize) {
             fallback.on_received(now(), &datagram, by_udp);
         }
@@ -67,4 +83,10 @@ impl Uplink {
         }
         Ok(datagram)
     }
+}
+
+async fn receive_from(socket: &UdpSocket) -> io::Result<Vec<u8>> {
+    let mut buffer = [0; 1500];
+    let length = socket.recv(&mut buffer).await?;
+    Ok(buffer[..length].to_vec())
 }

@@ -1,9 +1,7 @@
 //! Runs a concentrator. Commands have a thread, and a socket on either side, of their own, so none waits behind
 //! readings or acks.
 
-use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::ops::Range;
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
@@ -12,20 +10,20 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nordlicht_core::{Mono, lock};
+use nordlicht_device::Lane;
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{FeederRegion, Kind, frames, unwrap_envelope};
 
 use crate::directory::Directory;
+use crate::upstream::Upstream;
 use crate::{Barred, Bundler, FanOuts, MAX_DEVICES, Regions};
 
 const SLOTS: usize = 64;
 /// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
 const MAX_HELD_REPLIES: usize = 2 * MAX_DEVICES;
-const IDLE: Duration = Duration::from_secs(1);
+/// The thread for commands sees a new port towards the relays this soon.
+const IDLE: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Above those that Linux gives out unasked.
-const RELAY_SIDE_PORTS: Range<u16> = 61_000..65_000;
 
 /// Why something was dropped.
 #[derive(Clone, Copy)]
@@ -35,22 +33,24 @@ enum Cause {
     Full,
     SeatTaken,
     Backlog,
+    Unsent,
 }
 
-const CAUSES: [&str; 5] = [
+const CAUSES: [&str; 6] = [
     "malformed",
     "to or from an address outside `servers`",
     "from devices beyond the limit of 2,000",
     "from a second device on one seat",
     "commands that came faster than they could be fanned out",
+    "copies of commands that the kernel had no room or no route for",
 ];
 const _: () = assert!(MAX_DEVICES == 2000);
 
 struct Concentrator<'a> {
     config: &'a ConcentratorConfig,
     devices: DeviceSocket,
-    gateways: DeviceSocket,
-    relays: DeviceSocket,
+    gateways: Upstream,
+    relays: Upstream,
     directory: Mutex<Directory>,
     dropped: [AtomicU64; CAUSES.len()],
 }
@@ -58,14 +58,11 @@ struct Concentrator<'a> {
 /// It keeps no state, so it runs until it is killed.
 pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
     nordlicht_runtime::start_logging();
-    let bind = |address| DeviceSocket::bind(address).with_context(|| format!("cannot listen on {address}"));
-    let upstream = SocketAddr::new(upstream_ip(config), 0);
     let concentrator = Concentrator {
         config,
-        devices: bind(config.listen)?,
-        gateways: bind(upstream)?,
-        relays: bind_relay_side(upstream.ip(), config.listen)
-            .context("cannot open a port towards the relays")?,
+        devices: DeviceSocket::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?,
+        gateways: Upstream::open(config, Lane::Gateways).context("cannot open a port towards the gateways")?,
+        relays: Upstream::open(config, Lane::Relays).context("cannot open a port towards the relays")?,
         directory: Mutex::default(),
         dropped: Default::default(),
     };
@@ -81,31 +78,6 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
     })
 }
 
-/// Relays send commands to the port from which hellos came, so a restart must find the same one. It goes by `listen`,
-/// which tells the concentrators of one machine apart.
-fn bind_relay_side(ip: IpAddr, listen: SocketAddr) -> io::Result<DeviceSocket> {
-    let host = match listen.ip() {
-        IpAddr::V4(host) => host.to_bits() as usize,
-        IpAddr::V6(host) => host.to_bits() as u32 as usize,
-    };
-    let (count, first) = (RELAY_SIDE_PORTS.len(), host + usize::from(listen.port()));
-    let ports = RELAY_SIDE_PORTS.cycle().skip(first % count).take(count);
-    let mut tries = ports.map(|port| DeviceSocket::bind(SocketAddr::new(ip, port)));
-    let is_taken =
-        |tried: &io::Result<_>| tried.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
-    tries.find(|tried| !is_taken(tried)).unwrap_or(Err(ErrorKind::AddrInUse.into()))
-}
-
-/// Loopback if all servers are there, and otherwise every interface.
-fn upstream_ip(config: &ConcentratorConfig) -> IpAddr {
-    let all = |test: fn(IpAddr) -> bool| config.servers.iter().all(|network| test(network.network()));
-    match (all(|ip| ip.is_ipv4()), all(|ip| ip.is_ipv4() && ip.is_loopback())) {
-        (_, true) => Ipv4Addr::LOCALHOST.into(),
-        (true, _) => Ipv4Addr::UNSPECIFIED.into(),
-        _ => Ipv6Addr::UNSPECIFIED.into(),
-    }
-}
-
 impl Concentrator<'_> {
     fn now(&self) -> Mono {
         Mono(nordlicht_runtime::steady_us())
@@ -118,7 +90,7 @@ impl Concentrator<'_> {
     fn carry_telemetry(&self) -> ! {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
         let mut uplinks =
-            [&self.gateways, &self.relays].map(|socket| (socket, Bundler::new(), SendBatch::default()));
+            [&self.gateways, &self.relays].map(|upstream| (upstream, Bundler::new(), SendBatch::default()));
         let mut complained = Mono(0);
         loop {
             self.devices.recv(&mut arrived);
@@ -127,7 +99,8 @@ impl Concentrator<'_> {
             for (from, datagram) in arrived.iter() {
                 let outcome = self.take_up(&mut directory, now, from, datagram, |server, kind, frame| {
                     let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
-                    let (_, bundler, batch) = &mut uplinks[usize::from(is_for_relay)];
+                    let (upstream, bundler, batch) = &mut uplinks[usize::from(is_for_relay)];
+                    upstream.on_sending(now, frame);
                     if kind == Kind::FeederRegion {
                         return batch.bundle(server, frame);
                     }
@@ -136,13 +109,14 @@ impl Concentrator<'_> {
                 outcome.unwrap_or_else(|cause| self.count(cause));
             }
             drop(directory);
-            for (socket, bundler, batch) in uplinks.iter_mut().rev() {
+            for (upstream, bundler, batch) in uplinks.iter_mut().rev() {
                 bundler.flush(now, |to, bundle| batch.push(to, bundle));
-                socket.send(batch);
+                upstream.socket().send(batch);
             }
 
-            self.gateways.recv(&mut arrived);
-            self.take_down(&arrived, &mut replies, |_, _| self.count(Cause::Malformed));
+            let gateways = self.gateways.socket();
+            gateways.recv(&mut arrived);
+            self.take_down(&self.gateways, &arrived, &mut replies, |_, _| self.count(Cause::Malformed));
             self.devices.send(&mut replies);
             if now.since(complained) >= COMPLAINT_INTERVAL {
                 complained = now;
@@ -150,7 +124,7 @@ impl Concentrator<'_> {
             }
             let due = uplinks.iter().filter_map(|(_, bundler, _)| bundler.next_due()).min();
             wait_readable(
-                &[self.devices.as_fd(), self.gateways.as_fd()],
+                &[self.devices.as_fd(), gateways.as_fd()],
                 due.map_or(IDLE, |due| due.since(self.now())),
             );
         }
@@ -160,19 +134,22 @@ impl Concentrator<'_> {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
         let mut waiting = FanOuts::default();
         loop {
-            self.relays.recv(&mut arrived);
-            self.take_down(&arrived, &mut replies, |directory, signed| {
+            let relays = self.relays.socket();
+            relays.recv(&mut arrived);
+            self.take_down(&self.relays, &arrived, &mut replies, |directory, signed| {
                 if waiting.on_command(self.now(), directory, signed) {
                     self.count(Cause::Backlog);
                 }
             });
-            waiting
-                .send_batch(|signed, listeners| _ = devices.send_to_many(signed, listeners.iter().copied()));
+            waiting.send_batch(|signed, listeners| {
+                let unsent = listeners.len() - devices.send_to_many(signed, listeners.iter().copied());
+                self.dropped[Cause::Unsent as usize].fetch_add(unsent as u64, Relaxed);
+            });
             if !waiting.is_urgent() || replies.len() >= MAX_HELD_REPLIES {
                 devices.send(&mut replies);
             }
             if waiting.is_empty() {
-                wait_readable(&[self.relays.as_fd()], IDLE);
+                wait_readable(&[relays.as_fd()], IDLE);
             }
         }
     }
@@ -221,6 +198,7 @@ impl Concentrator<'_> {
     /// Routes the servers' replies, and hands commands to the caller.
     fn take_down(
         &self,
+        upstream: &Upstream,
         arrived: &RecvBatch,
         replies: &mut SendBatch,
         mut on_command: impl FnMut(&mut Directory, &[u8]),
@@ -232,7 +210,7 @@ impl Concentrator<'_> {
                 continue;
             }
             for frame in frames(datagram) {
-                match frame {
+                match frame.inspect(|(_, frame)| upstream.on_received(frame)) {
                     Ok((Kind::Command, signed)) => on_command(&mut directory, signed),
                     Ok((kind @ (Kind::Ack | Kind::Route | Kind::Welcome | Kind::KeyList), frame)) => {
                         directory

@@ -9,6 +9,7 @@ mod driver;
 mod fan_out;
 mod queue;
 mod regions;
+mod upstream;
 
 pub use bundler::{Bundler, READING_LINGER};
 pub use directory::{Barred, Directory};

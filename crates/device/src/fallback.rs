@@ -36,7 +36,7 @@ impl Lane {
     }
 }
 
-fn is_any(datagram: &[u8], kinds: &[Kind]) -> bool {
+pub(crate) fn is_any(datagram: &[u8], kinds: &[Kind]) -> bool {
     datagram.first().is_some_and(|first| kinds.iter().any(|kind| *kind as u8 == first & 0xF0))
 }
 

@@ -42,7 +42,7 @@ pub trait Host {
         true
     }
 
-    /// Sends one frame, from the socket on which the device hears everything.
+    /// Sends one frame, from a socket on which the device hears the answers. See [`crate::PortWatch`].
     fn send(&mut self, path: Path<'_>, frame: &[u8]);
 
     /// Whether a [`crate::Fallback`] sends any of its frames through a tunnel.

@@ -9,7 +9,11 @@ use tokio::net::UdpSocket;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use crate::open_socket;
+
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A port that is this old is given up when no relay answers, since a NAT may keep a dead path for it.
+const PORT_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Servers {
@@ -35,8 +39,9 @@ impl Servers {
     }
 }
 
-pub async fn keep_asking(socket: UdpSocket, servers: watch::Sender<Servers>) {
+pub async fn keep_asking(mut socket: UdpSocket, servers: watch::Sender<Servers>) {
     let mut datagram = [0; ServerList::LEN];
+    let mut opened = Instant::now();
     loop {
         let (nonce, end) = (u64::from_le_bytes(nordlicht_runtime::random()), Instant::now() + ASK_EVERY);
         let relays = servers.borrow().all_but_gateways();
@@ -54,6 +59,10 @@ pub async fn keep_asking(socket: UdpSocket, servers: watch::Sender<Servers>) {
         }
         if !named.is_empty() {
             servers.send_modify(|it| it.named = named);
+        } else if Instant::now() >= opened + PORT_LIFE
+            && let Ok(new) = open_socket()
+        {
+            (socket, opened) = (new, Instant::now());
         }
     }
 }
