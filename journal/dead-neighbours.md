@@ -50,3 +50,32 @@ sending socket too. So a filter of 15 instructions now picks among the receivers
 A coordinator logs its grants on the thread that makes them, so a stalled reader of stderr stopped every takeover. Lines now go
 through a queue of 1 MiB. I wrote it in place of taking `tracing-appender` because the last words needed the same path: a panic's
 message, or the final error, would otherwise block and leave a half-dead process that no supervisor restarts. They wait for 1 s.
+
+## A busy link passed for the dead
+
+The table above had no other traffic. Linux's queue is shared, so ten foreign datagrams of 1,200 bytes at 20 Mbit/s hold a socket still for 4.8 ms. It was replaced, and so was each fresh one behind it,
+until the queue of 1,000 overflowed. Linux calls such a datagram sent. A reviewer saw 26 to 37% of the commands dropped, and 0 to 3% without the other traffic.
+
+| Option | Verdict |
+|---|---|
+| A longer look | 150 dead neighbours cost one look, and no length outlasts every burst |
+| Ask netlink for the queue's backlog, or for unresolved neighbours | It takes the kernel's routing lock on the commands' path, and is blind to a path that is stuck in any other way |
+| Transmit timestamps | They cost a message for each datagram |
+| Tell the two apart by which datagrams leave | A run of dead neighbours and a stalled link look the same until one ends |
+| **Do no harm in either** | Taken. A socket is still set aside after 200 µs, but watched, and its draining counts as the link's work. With `IP_RECVERR` the queue's refusal reaches the sender, which waits and sends that datagram again |
+
+Five fan-outs of 2,048 copies of 200 bytes, each behind 20 foreign datagrams, at 20 Mbit/s with a queue of 1,000, on a busy machine:
+
+| | Counted as sent | Carried, of 10,340 with the others' |
+|---|---|---|
+| Before, three runs | All | 5,213, 5,079 and 5,363 |
+| Now, five runs | All | All |
+
+With a queue of 5 and a burst of 1,000, all 1,000 counted as sent and 9 or 10 left. Now the rest count in `datagrams_dropped_interface_queue`.
+
+A refusal is waited out only while sockets are set aside. Otherwise it may be one destination's, as with a class for each customer, and would hold up all others.
+
+I had rejected `IP_RECVERR` above because old ICMP errors make other sends fail. They do, so a send that fails is repeated while the socket has such errors to show. A healthy send has no new system call.
+An ICMP error that the kernel hands to a sending socket costs up to three. The speed of a fan-out was not measured again.
+
+**Still not counted:** what a queue such as `fq_codel` drops after it has taken it, what ARP gives up on, and acks and welcomes. Those leave through sockets that also receive, where ICMP errors would wake and interrupt the reader.

@@ -54,7 +54,7 @@ pub fn wait_readable(sockets: &[BorrowedFd], timeout: Duration) -> bool {
     poll(sockets.iter().copied(), PollFlags::POLLIN, timeout).iter().any(|fd| fd.any() == Some(true))
 }
 
-pub(crate) fn poll<'a>(
+fn poll<'a>(
     sockets: impl Iterator<Item = BorrowedFd<'a>>,
     events: PollFlags,
     timeout: Duration,

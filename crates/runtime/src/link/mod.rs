@@ -145,7 +145,7 @@ impl Links {
             me,
             address,
             tls: watch::Sender::new(Tls::new(me, &config.secrets.link)?.into()),
-            socket: socket.impatient(),
+            socket: socket.impatient().with_context(cannot_listen)?,
             sealer: Mutex::new(Sealer::new(me, config.secrets.link.clone())),
             peers: Mutex::new(listed.map(|(id, address)| (id, Peer::new(address, true))).collect()),
             map_version: AtomicU64::new(NO_MAP),

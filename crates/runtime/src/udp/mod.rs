@@ -32,10 +32,12 @@ const BUFFER_BYTES: usize = 32 << 20;
 const DIVIDED_BUFFER_BYTES: usize = 64 << 20;
 /// How long one send waits for a busy interface before it drops the rest.
 const PATIENCE: Duration = Duration::from_millis(2);
-/// Under 200 small datagrams. An interface's queue, of 1,000 by default, drops what it can't hold without
-/// a word. A buffer that fills first makes the sender wait instead.
+/// Under 200 small datagrams. An interface's queue, of 1,000 by default, drops what it can't hold.
+/// A buffer that fills first makes the sender wait instead.
 const SENDER_BUFFER_BYTES: usize = 64 << 10;
 const SENDER_PATIENCE: Duration = Duration::from_millis(100);
+/// How often one datagram may fail for an ICMP error about another.
+const MOST_COMPLAINTS: u32 = 64;
 
 counters!(Counters {
     datagrams_received,
@@ -44,9 +46,11 @@ counters!(Counters {
     datagrams_sent_by_xdp,
     /// The send buffer stayed full.
     datagrams_dropped_send_buffer,
+    /// The interface's queue refused them. Only a [`DeviceSocket::sender`] and the urgent lane are told of that.
+    datagrams_dropped_interface_queue,
     /// The kernel refused the destination or the size.
     datagrams_dropped_unsendable,
-    /// A send buffer was full of datagrams that did not leave, as those for dead neighbours don't.
+    /// A send buffer was full of datagrams that did not leave, for dead neighbours or behind other traffic.
     send_buffers_replaced,
 });
 
@@ -139,8 +143,9 @@ impl DeviceSocket {
     }
 
     /// A send never waits.
-    pub(crate) fn impatient(self) -> Self {
-        Self { outlet: Arc::new(self.outlet.with_patience(Duration::ZERO)), ..self }
+    pub(crate) fn impatient(self) -> io::Result<Self> {
+        let outlet = Outlet::new(Arc::new(self.port.deaf_socket()?), BUFFER_BYTES, Duration::ZERO)?;
+        Ok(Self { outlet: Arc::new(outlet), ..self })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -235,8 +240,15 @@ impl DeviceSocket {
     fn transmit(&self, mut runs: &[Run]) -> usize {
         let counters = &self.shared.counters;
         let (mut sent, mut patience) = (0, self.outlet.patience);
+        // The runs that were left at the last failure, and the failures of the first of them.
+        let mut failing = (0, 0);
         while let [first, rest @ ..] = runs {
-            match sys::send(self.outlet.socket().as_fd(), runs).map_err(|error| error.raw_os_error()) {
+            let socket = self.outlet.socket();
+            let mut may_be_anothers = || {
+                failing = (runs.len(), if failing.0 == runs.len() { failing.1 + 1 } else { 1 });
+                failing.1 <= MOST_COMPLAINTS && (sys::take_complaint(socket.as_fd()) || failing.1 == 1)
+            };
+            match sys::send(socket.as_fd(), runs).map_err(|error| error.raw_os_error()) {
                 Ok(taken) => {
                     let count = runs[..taken].iter().map(Run::count).sum();
                     counters.datagrams_sent.add(count);
@@ -252,6 +264,14 @@ impl DeviceSocket {
                         break;
                     }
                 },
+                Err(Some(libc::ENOBUFS)) => {
+                    if !self.outlet.await_queue(&mut patience) {
+                        counters.datagrams_dropped_interface_queue.add(first.count());
+                        runs = rest;
+                    }
+                }
+                // An ICMP error about an earlier datagram fails the next send, whoever that is for.
+                Err(_) if may_be_anothers() => {}
                 // The device can't segment, or this path's MTU is below the segment size.
                 Err(Some(code @ (libc::EIO | libc::EINVAL | libc::EMSGSIZE))) if first.count() > 1 => {
                     if code == libc::EIO {

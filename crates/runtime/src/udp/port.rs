@@ -35,8 +35,16 @@ impl Port {
     }
 
     /// A socket that has a send buffer of its own, and takes no arrivals.
+    ///
+    /// A send on it fails if the interface's queue refuses the datagram, which Linux otherwise calls sent. The same
+    /// option brings ICMP errors, each of which may fail one later send. Their queue is kept as short as can be.
     pub fn deaf_socket(&self) -> io::Result<Socket> {
         let socket = self.sibling()?;
+        socket.set_recv_buffer_size(0)?;
+        setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
+        if self.address.is_ipv6() {
+            setsockopt(&socket, sockopt::Ipv6RecvErr, &true)?;
+        }
         self.steer()?;
         Ok(socket)
     }

@@ -11,6 +11,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr;
 
 use nix::libc;
+use nix::sys::socket::{MsgFlags, recv};
 
 /// Messages in one system call. Their headers live on the stack.
 pub const PER_CALL: usize = 64;
@@ -191,9 +192,20 @@ pub fn drops(socket: BorrowedFd) -> u64 {
     memory_info(socket)[libc::SK_MEMINFO_DROPS as usize].into()
 }
 
-/// What counts against the send buffer.
-pub fn bytes_unsent(socket: BorrowedFd) -> u32 {
-    memory_info(socket)[libc::SK_MEMINFO_WMEM_ALLOC as usize]
+/// In bytes of kernel memory.
+pub struct SendBuffer {
+    pub unsent: u32,
+    pub size: u32,
+}
+
+pub fn send_buffer(socket: BorrowedFd) -> SendBuffer {
+    let info = memory_info(socket);
+    SendBuffer { unsent: info[libc::SK_MEMINFO_WMEM_ALLOC as usize], size: info[libc::SK_MEMINFO_SNDBUF as usize] }
+}
+
+/// Takes one of the network's complaints about earlier datagrams off the socket, and returns whether there was any.
+pub fn take_complaint(socket: BorrowedFd) -> bool {
+    recv(socket.as_raw_fd(), &mut [], MsgFlags::MSG_ERRQUEUE).is_ok()
 }
 
 fn memory_info(socket: BorrowedFd) -> [u32; 9] {

@@ -1,4 +1,4 @@
-//! Neighbours that don't answer ARP, on a veth pair in a network namespace of the test's own.
+//! Neighbours that don't answer ARP, and a busy link, on a veth pair in a network namespace of the test's own.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Command;
@@ -13,7 +13,8 @@ pub fn in_own_network() -> bool {
         return true;
     }
     // ARP gives up after 1,000 tries here, so whoever waits for that fails.
-    let lan = "ip link set lo up && ip link add lan type veth peer far && ip link set far up \
+    let lan = "ip link set lo up && ip link add lan type veth peer far && ip link set lan addrgenmode none \
+        && ip link set far up \
         && ip address add 10.9.0.1/16 dev lan && ip link set lan up \
         && echo 1000 > /proc/sys/net/ipv4/neigh/lan/mcast_solicit \
         && echo 99000000 > /proc/sys/net/ipv4/neigh/lan/unres_qlen_bytes && exec \"$@\"";
@@ -74,4 +75,78 @@ fn dead_servers_cost_the_living_no_lease_message() {
         assert_eq!(next(&mut coordinator), (CONTROLLER, round));
     }
     assert!(counter(&controller, "send_buffers_replaced") > 0);
+}
+
+/// Gives the LAN a slow link with a queue of so many packets, and a living neighbour.
+fn behind_a_slow_link(packets: u32) -> SocketAddr {
+    let link = format!(
+        "ip neighbour add 10.9.2.1 lladdr 02:00:00:00:00:01 dev lan \
+         && tc qdisc add dev lan root handle 1: tbf rate 20mbit burst 1600 limit 10000000 \
+         && tc qdisc add dev lan parent 1:1 pfifo limit {packets}"
+    );
+    assert!(Command::new("sh").args(["-c", &link]).status().unwrap().success());
+    (Ipv4Addr::new(10, 9, 2, 1), 4000).into()
+}
+
+/// The packets that the LAN has carried, once its queue is empty.
+fn carried_by_the_lan() -> u64 {
+    until(|| {
+        let said = Command::new("tc").args(["-s", "qdisc", "show", "dev", "lan", "root"]).output().unwrap();
+        let said = String::from_utf8(said.stdout).unwrap();
+        let words = Vec::from_iter(said.split_whitespace());
+        let after = |word| words[words.iter().position(|it| *it == word).unwrap() + 1];
+        (after("backlog") == "0b").then(|| after("bytes").parse().unwrap())
+    })
+}
+
+fn counted(socket: &DeviceSocket, name: &str) -> u64 {
+    let mut report = Report::default();
+    socket.add_counters(&mut report);
+    report.counters[&format!("device_datagrams_{name}")]
+}
+
+#[test]
+fn a_busy_link_costs_no_command() {
+    if !in_own_network() {
+        return;
+    }
+    let bind = || DeviceSocket::bind("0.0.0.0:0".parse().unwrap()).unwrap();
+    let (device, relay, other) = (behind_a_slow_link(1000), bind().sender().unwrap(), bind());
+    for _ in 0..5 {
+        other.send_to_many(&[0; 1200], [device; 20]);
+        // As a relay does, in small batches.
+        let sent: usize = (0..32).map(|_| relay.send_to_many(&[0; 200], [device; 64])).sum();
+        assert_eq!(sent, 2048);
+        carried_by_the_lan();
+    }
+    assert_eq!(carried_by_the_lan(), 5 * (20 + 2048));
+}
+
+#[test]
+fn what_the_interface_refuses_counts_as_dropped() {
+    if !in_own_network() {
+        return;
+    }
+    let relay = DeviceSocket::bind("0.0.0.0:0".parse().unwrap()).unwrap().sender().unwrap();
+    let sent = relay.send_to_many(&[0; 1200], [behind_a_slow_link(5); 1000]) as u64;
+    assert_eq!([counted(&relay, "sent"), carried_by_the_lan()], [sent; 2]);
+    assert!(sent < 1000);
+    assert_eq!(counted(&relay, "dropped_interface_queue"), 1000 - sent);
+}
+
+#[test]
+fn closed_ports_cost_the_living_no_datagram() {
+    let bind = || DeviceSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (relay, device, mut batch) = (bind().sender().unwrap(), bind(), RecvBatch::new(64));
+    // The kernel hands an ICMP error to one of the relay's sockets, by a hash of the address.
+    for host in 1..=100 {
+        let gone = (Ipv4Addr::new(127, 0, 1, host), device.local_addr().port()).into();
+        assert_eq!(relay.send_to_many(b"command", [gone, device.local_addr(), gone]), 3);
+        assert!(relay.send_to(device.local_addr(), b"command"));
+        let mut received = 0;
+        until(|| {
+            received += device.recv(&mut batch);
+            (received == 2).then_some(())
+        });
+    }
 }
