@@ -15,3 +15,23 @@ Nobody knew whether two gateways that are not paired reach each other.
 | **Each greets two to either side, in the ring of their numbers** | Chosen. Up to five gateways, that is every pair |
 
 **Cost.** A gateway sends up to four tiny messages every 0.75 s, on the lane that copies take. Gateways of 0.5.0 don't greet, so a cut between those can still pass.
+
+## A node counts once it serves
+
+A relay that came back without its public port passed the wait in 2 s, since deafness took 50 s of silence to show. The next restart left 0 of 40 devices following. Silence was the wrong evidence:
+now a node counts only once it is seen to serve, in `aggregator/src/cluster/service.rs`. The reports of 0.5 already have all that this needs.
+
+| Role | Counts when | Unless |
+|---|---|---|
+| Relay | It has heard a device, and 7 s have passed | None of its feeders runs |
+| Gateway | It has taken readings, 2 s have passed, and not all its running feeders look for another | It has no running feeder, and is not bound to get one |
+| Aggregator | The command reaches its public address | The command doesn't use that address |
+| Controller, coordinator | As before. A standby has no device to serve, and its reports say which relays it reaches | |
+
+The 7 s and 2 s are what devices need to complain that they don't hear the node. They make a relay's step in a roll take 8 s, where it was 2. I looked for proof in place of that wait: a hello that says that the last welcome arrived.
+But a served device greets again only after 20 s, and one without a seat says so falsely.
+
+"Every gateway must have served" would never end with three gateways and two feeders. So one without feeders is waited for only if evening out is sure to give it one: there are two running feeders for each gateway,
+or it has the copy of a feeder whose owner has twice that feeder's seats. With a single running feeder, a gateway without its port can still pass.
+
+Asking the public port from inside the cluster was the other option. That is not the devices' path, and many routers don't turn it back.

@@ -5,3 +5,4 @@ pub mod currency;
 pub mod headcount;
 pub mod notices;
 pub mod reports;
+pub mod service;

@@ -15,6 +15,7 @@ use nordlicht_wire::Window;
 
 use crate::cluster::copies::Copies;
 use crate::cluster::currency::{Currency, moved_from};
+use crate::cluster::service::Service;
 
 /// What a node said longer ago than this is no longer believed.
 pub const FRESH: Duration = Duration::from_secs(2);
@@ -40,6 +41,7 @@ pub struct Cluster {
     pub catalogue: Replica,
     pub currency: Currency,
     pub relays: DeafRelays,
+    pub service: Service,
     /// No page of it is asked for before this.
     pub next_fetch: Mono,
 }
@@ -58,6 +60,7 @@ impl Cluster {
     }
 
     pub fn watch_relays(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {
+        self.service.on_report(now, from, report, map);
         report.gateway.iter().for_each(|gateway| self.relays.on_readings(now, gateway, map));
         if from.role == Role::Relay {
             self.relays.on_report(now, from.index, report);

@@ -6,6 +6,7 @@ use nordlicht_api::reply::Region;
 use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED, LIST_IS_HELD_BACK};
 use nordlicht_core::{NodeId, NodeState, Role};
 
+use crate::cluster::service::Lack;
 use crate::{Copies, View};
 
 /// On a feeder with fewer running devices, one home with a bad link would pass for a cut.
@@ -105,8 +106,13 @@ impl View {
             Some("lacks the keys that devices are told to use")
         } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
             Some("has a backlog")
+        } else if report.is_starting || node.role == Role::Coordinator && !is_voting() {
+            Some("is catching up")
         } else {
-            (report.is_starting || node.role == Role::Coordinator && !is_voting()).then_some("is catching up")
+            self.cluster.service.lack(self.now, node, &self.map, &self.roster).map(|lack| match lack {
+                Lack::ServesNone => "serves no device, though some run; if that lasts, check its public port",
+                Lack::HasJustBegun => "has only just begun to serve devices",
+            })
         }
     }
 
