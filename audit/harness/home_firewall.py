@@ -1,4 +1,4 @@
-"""Names the UDP of devices that run as processes, for nftables. Their ports won't do, since a device that gets no answer
+"""Names the UDP of devices that run as processes, for nftables. Their ports won't do, since a device without answers
 takes a new one. So those processes run in a group of their own, which only root can give them."""
 
 import os
@@ -26,4 +26,6 @@ def follow_devices(ports: Iterable[int]) -> None:
             udp dport @ports meta mark set 2
         }}
     }}"""
-    subprocess.run(["nft", "-f", "-"], input=f"table inet homes\nflush table inet homes\n{table}", text=True, check=True)
+    subprocess.run(
+        ["nft", "-f", "-"], input=f"table inet homes\nflush table inet homes\n{table}", text=True, check=True
+    )

@@ -1,4 +1,4 @@
-"""A router gets a new public address. It keeps the old one for each flow that stays in use, and the provider drops those.
+"""A router gets a new public address. It keeps the old one for flows in use, and the provider drops those.
 
 Behind it are an agent, the example device and a concentrator, and each must come back. In the control the router's
 address stays.
@@ -43,7 +43,8 @@ def new_home_address_strands_agent(stage: Stage) -> Wrong | None:
     ports = {cluster.port(it) for it in cluster.named("gateway") + cluster.named("relay")}
 
     def translate(public: str) -> None:
-        chain = f"chain c {{ type nat hook postrouting priority 0; ip saddr 127.0.0.1 udp dport {ports} snat to {public}; }}"
+        rule = f"ip saddr 127.0.0.1 udp dport {ports} snat to {public}"
+        chain = f"chain c {{ type nat hook postrouting priority 0; {rule}; }}"
         rules = f"table ip nat\nflush table ip nat\ntable ip nat {{ {chain}; }}"
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 

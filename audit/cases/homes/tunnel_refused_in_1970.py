@@ -42,7 +42,9 @@ def tunnel_refused_in_1970(stage: Stage) -> Wrong | None:
     start_tunnel(cluster)
     (stage.folder / "keys.json").write_text(cluster.cli("device-keys", "20"))
     command = [sys.executable, "examples/device.py", str(stage.folder / "keys.json")]
-    device = subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(library)}, stdout=subprocess.DEVNULL, group=GROUP)
+    device = subprocess.Popen(
+        command, env=os.environ | {"LD_PRELOAD": str(library)}, stdout=subprocess.DEVNULL, group=GROUP
+    )
     wait_for("UDP", lambda: way(cluster, 20) == "direct")
     block_udp(device)
     is_tunnelled = within(40, lambda: way(cluster, 20) == "tunnel")

@@ -1,6 +1,7 @@
-"""One aggregator reaches every node but the coordinators. However a load balancer asks, it must be told to use the other.
+"""One aggregator reaches every node but the coordinators. However a load balancer asks, it must learn to use the other.
 
-Once neither reaches them, both must call themselves healthy again, since reads still work. The control has no first cut.
+Once neither reaches them, both must call themselves healthy again, since reads still work.
+The control has no first cut.
 """
 
 import http.client

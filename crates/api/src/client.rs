@@ -13,8 +13,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use nordlicht_core::{NodeId, Roster};
 use nordlicht_core::roster::Listing;
+use nordlicht_core::{NodeId, Roster};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
 use serde::de::DeserializeOwned;
@@ -126,7 +126,9 @@ impl Client {
     pub fn unreached(&self, nodes: &[Node]) -> Vec<NodeId> {
         let is_unreached = |node: &&Node| {
             let mut urls = self.urls.iter();
-            node.public.is_some_and(|public| urls.any(|url| url.ends_with(&format!("//{public}")) && !self.reaches(url)))
+            node.public.is_some_and(|public| {
+                urls.any(|url| url.ends_with(&format!("//{public}")) && !self.reaches(url))
+            })
         };
         nodes.iter().filter(is_unreached).map(Node::node_id).collect()
     }

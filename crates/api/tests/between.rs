@@ -29,8 +29,11 @@ fn serve(reply: impl Fn(usize, &str) -> Option<&'static str> + Send + Sync + 'st
                 let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 while let Some(request) = lines.next() {
                     lines.find(String::is_empty);
-                    if let Some((head, body)) = reply(number, &request).and_then(|it| it.split_once("\r\n\r\n")) {
-                        let reply = format!("HTTP/1.1 {head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+                    if let Some((head, body)) =
+                        reply(number, &request).and_then(|it| it.split_once("\r\n\r\n"))
+                    {
+                        let reply =
+                            format!("HTTP/1.1 {head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
                         _ = (&stream).write_all(reply.as_bytes());
                     }
                 }
@@ -113,7 +116,9 @@ fn a_read_that_fails_on_an_old_connection_is_tried_on_a_new_one() {
     let requests = AtomicUsize::new(0);
     let url = serve(move |connection, _| {
         let is_dead = connection == 0 && requests.fetch_add(1, SeqCst) > 0;
-        (!is_dead).then_some("200 OK\r\ncluster-time: 5\r\n\r\n{\"time\": 5, \"nodes\": [], \"time_is_behind\": false}")
+        (!is_dead).then_some(
+            "200 OK\r\ncluster-time: 5\r\n\r\n{\"time\": 5, \"nodes\": [], \"time_is_behind\": false}",
+        )
     });
     let client = Client::new(vec![url], "token", None).unwrap();
     assert_eq!([client.nodes().unwrap().time, client.nodes().unwrap().time], [5, 5]);

@@ -60,8 +60,10 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
     nordlicht_runtime::start_logging();
     let concentrator = Concentrator {
         config,
-        devices: DeviceSocket::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?,
-        gateways: Upstream::open(config, Lane::Gateways).context("cannot open a port towards the gateways")?,
+        devices: DeviceSocket::bind(config.listen)
+            .with_context(|| format!("cannot listen on {}", config.listen))?,
+        gateways: Upstream::open(config, Lane::Gateways)
+            .context("cannot open a port towards the gateways")?,
         relays: Upstream::open(config, Lane::Relays).context("cannot open a port towards the relays")?,
         directory: Mutex::default(),
         dropped: Default::default(),

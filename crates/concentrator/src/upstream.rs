@@ -46,7 +46,9 @@ impl Upstream {
                 tracing::warn!(lane = ?self.lane, port = socket.local_addr().port(), "no answer comes, so it takes a new port");
                 *lock(&self.socket) = socket.into();
             }
-            Err(error) => tracing::warn!(lane = ?self.lane, "no answer comes, and it cannot open a new port: {error}"),
+            Err(error) => {
+                tracing::warn!(lane = ?self.lane, "no answer comes, and it cannot open a new port: {error}")
+            }
         }
     }
 

@@ -55,7 +55,8 @@ impl Service {
         let (mark, has_restarted, hears, delay) = if let Some(gateway) = &report.gateway {
             self.watch_feeders(now, gateway, map);
             // A gateway that has lost all its feeders may have lost them for a cause.
-            let has_restarted = known.is_some_and(|it| it.mark != gateway.stamp.boot) || gateway.owned.is_empty();
+            let has_restarted =
+                known.is_some_and(|it| it.mark != gateway.stamp.boot) || gateway.owned.is_empty();
             let hears = gateway.owned.iter().any(|it| it.accepted_per_s > 0);
             (gateway.stamp.boot, has_restarted, hears, ACKS_ARE_MISSED)
         } else if from.role == Role::Relay {
@@ -96,7 +97,8 @@ impl Service {
         let is_needed = match node.role {
             Role::Relay => running.iter().any(|(.., placement)| placement.relays.contains(&node.index)),
             Role::Gateway => {
-                let mut own = running.iter().filter(|(.., placement)| placement.owner == node.index).peekable();
+                let mut own =
+                    running.iter().filter(|(.., placement)| placement.owner == node.index).peekable();
                 if own.peek().is_none() {
                     let running = Vec::from_iter(running.iter().map(|(id, _, placement)| (*id, **placement)));
                     return is_due_a_feeder(node, &running, map, roster).then_some(Lack::ServesNone);
@@ -117,13 +119,19 @@ impl Service {
 
 /// Whether a gateway owns no feeder, and placement is bound to even that out with one of the `running`. Where there are too
 /// few to go round, waiting for that would never end.
-fn is_due_a_feeder(gateway: NodeId, running: &[(FeederId, Placement)], map: &ClusterMap, roster: &Roster) -> bool {
+fn is_due_a_feeder(
+    gateway: NodeId,
+    running: &[(FeederId, Placement)],
+    map: &ClusterMap,
+    roster: &Roster,
+) -> bool {
     let is_up = map.nodes.get(&gateway).is_some_and(|info| info.state == NodeState::Up);
     if !is_up || map.placements.iter().any(|it| it.owner == gateway.index) {
         return false;
     }
     let seats = |feeder: FeederId| roster.roll(feeder).map_or(0, |roll| u64::from(roll.seats()));
-    let seats_of = |owner: u16| running.iter().filter(|it| it.1.owner == owner).map(|it| seats(it.0)).sum::<u64>();
+    let seats_of =
+        |owner: u16| running.iter().filter(|it| it.1.owner == owner).map(|it| seats(it.0)).sum::<u64>();
     let is_worth_a_swap = |(feeder, placement): &(FeederId, Placement)| {
         placement.copy == gateway.index && seats_of(placement.owner) >= 2 * seats(*feeder).max(1)
     };
@@ -148,7 +156,12 @@ mod tests {
 
     impl World {
         fn new(pairs: &[[u16; 2]]) -> Self {
-            let info = NodeInfo { peer: ([127, 0, 0, 1], 1).into(), public: None, site: String::new(), state: NodeState::Up };
+            let info = NodeInfo {
+                peer: ([127, 0, 0, 1], 1).into(),
+                public: None,
+                site: String::new(),
+                state: NodeState::Up,
+            };
             let nodes = (0..3).map(|it| (Role::Gateway.node(it), info.clone())).collect();
             let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
             let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
@@ -162,10 +175,18 @@ mod tests {
             self.map.placements = pairs.iter().map(placement).collect();
         }
 
-        fn gateway_reports(&mut self, index: u16, boot: u64, accepted_per_s: u32, strays: &[(FeederId, u32)]) {
+        fn gateway_reports(
+            &mut self,
+            index: u16,
+            boot: u64,
+            accepted_per_s: u32,
+            strays: &[(FeederId, u32)],
+        ) {
             let owned = (0..).zip(&self.map.placements).filter(|(_, it)| it.owner == index);
-            let owned = owned.map(|(feeder, _)| FeederReport { feeder, accepted_per_s, ..Default::default() });
-            let mut gateway = GatewayReport { owned: owned.collect(), strays: strays.into(), ..Default::default() };
+            let owned =
+                owned.map(|(feeder, _)| FeederReport { feeder, accepted_per_s, ..Default::default() });
+            let mut gateway =
+                GatewayReport { owned: owned.collect(), strays: strays.into(), ..Default::default() };
             gateway.stamp.boot = boot;
             let report = Report { gateway: Some(gateway), ..Report::default() };
             self.service.on_report(self.now, Role::Gateway.node(index), &report, &self.map);
@@ -178,7 +199,12 @@ mod tests {
         }
 
         fn lack(&self, node: NodeId) -> Option<Lack> {
-            self.service.lack(self.now, node, &self.map, &Roster::numbered(&vec![10; self.map.placements.len()], 1))
+            self.service.lack(
+                self.now,
+                node,
+                &self.map,
+                &Roster::numbered(&vec![10; self.map.placements.len()], 1),
+            )
         }
     }
 

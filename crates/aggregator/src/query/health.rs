@@ -27,7 +27,9 @@ impl View {
             *node != self.me && self.report(*node).is_some_and(|it| it.gauges.get(TAKES_ORDERS) != Some(&0.0))
         };
         let other = self.map.with_role(Role::Aggregator).map(|(node, _)| node).find(takes_orders)?;
-        Some(format!("this aggregator is out of touch with the coordinators, and takes no orders; {other} does"))
+        Some(format!(
+            "this aggregator is out of touch with the coordinators, and takes no orders; {other} does"
+        ))
     }
 
     /// It hears a coordinator that has a leader, and the leader hears it.

@@ -13,7 +13,8 @@ use socket2::{SockRef, TcpKeepalive};
 use ureq::config::Config;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, RustlsConnector, ShutdownHandle, Transport,
+    Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, RustlsConnector, ShutdownHandle,
+    Transport,
 };
 use ureq::{Agent, Error};
 
@@ -42,7 +43,8 @@ impl Connector for Dialler {
         socket.set_tcp_user_timeout(Some(LAST_WAIT))?;
         let stream = Arc::new(Stream(stream));
         (details.register_shutdown)(Arc::<Stream>::downgrade(&stream))?;
-        let buffers = LazyBuffers::new(details.config.input_buffer_size(), details.config.output_buffer_size());
+        let buffers =
+            LazyBuffers::new(details.config.input_buffer_size(), details.config.output_buffer_size());
         Ok(Some(Connection { stream, buffers }))
     }
 }
@@ -105,7 +107,8 @@ impl Transport for Connection {
     fn is_open(&mut self) -> bool {
         let stream = &self.stream.0;
         let peeked = stream.set_nonblocking(true).and_then(|()| stream.peek(&mut [0]));
-        peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock) && stream.set_nonblocking(false).is_ok()
+        peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+            && stream.set_nonblocking(false).is_ok()
     }
 }
 

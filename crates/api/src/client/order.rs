@@ -158,11 +158,14 @@ impl Client {
                     request.config().timeout_global(Some(patience)).build().send(&body[..])
                 });
                 match response {
-                    Ok(response) if response.status() == 412 && is_aggregators(&response) => Ok(Err(Late::of(response, decided, asked))),
+                    Ok(response) if response.status() == 412 && is_aggregators(&response) => {
+                        Ok(Err(Late::of(response, decided, asked)))
+                    }
                     response => decode(checked(response)?).map(Ok),
                 }
             };
-            let outcome = if is_file { self.ask(Self::pulse_for_files, |_| false, send) } else { self.insist(send) };
+            let outcome =
+                if is_file { self.ask(Self::pulse_for_files, |_| false, send) } else { self.insist(send) };
             let late = match outcome? {
                 Ok(reply) => return Ok(reply),
                 Err(late) => late,
@@ -171,7 +174,8 @@ impl Client {
             if datings > DATINGS || after.is_some() && late.map_version.is_some() {
                 return Err(late.refusal);
             }
-            if late.map_version.is_some() && first_told.get_or_insert_with(Instant::now).elapsed() >= patience {
+            if late.map_version.is_some() && first_told.get_or_insert_with(Instant::now).elapsed() >= patience
+            {
                 return Err(unavailable("other orders on the same subject kept coming first"));
             }
             (seen, given) = (late.map_version.unwrap_or(seen), given.max(choose(&late.given)));
@@ -183,7 +187,8 @@ impl Client {
         call: impl Fn(&Self, &str) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<T, Error> {
         let (client, first) = (self.clone(), self.first.load(Relaxed));
-        let (index, reply) = failover::insist(&self.urls, first, |url| self.pulse(url), move |url| call(&client, url))?;
+        let (index, reply) =
+            failover::insist(&self.urls, first, |url| self.pulse(url), move |url| call(&client, url))?;
         self.first.store(index, Relaxed);
         Ok(reply)
     }

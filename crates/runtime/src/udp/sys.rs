@@ -200,7 +200,10 @@ pub struct SendBuffer {
 
 pub fn send_buffer(socket: BorrowedFd) -> SendBuffer {
     let info = memory_info(socket);
-    SendBuffer { unsent: info[libc::SK_MEMINFO_WMEM_ALLOC as usize], size: info[libc::SK_MEMINFO_SNDBUF as usize] }
+    SendBuffer {
+        unsent: info[libc::SK_MEMINFO_WMEM_ALLOC as usize],
+        size: info[libc::SK_MEMINFO_SNDBUF as usize],
+    }
 }
 
 /// Takes one of the network's complaints about earlier datagrams off the socket, and returns whether there was any.
