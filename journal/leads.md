@@ -15,7 +15,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 - 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
 - Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bugs/stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bugs/stream-loses-windows-around-a-pause.md).
-- Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bugs/rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
 
 ## Megawatts from the gateways, and medians, at 2eb905f
 
@@ -135,7 +134,6 @@ Each was seen once.
 
 - A drained relay or aggregator doesn't stand in when all others die.
 - A rehearsed restore keeps the gateways' write key, and uploads into the real archive.
-- After a restore and a repeated enrolment, those devices' `stale` pages lack the readings of the undone time.
 - A cluster's first, partial minute was not `final` 7 minutes after the next one was.
 
 Not tried: `deploy/machines` under systemd, `rotate api` over TLS, `history_bytes`, and cuts during a restore.

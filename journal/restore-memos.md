@@ -1,5 +1,7 @@
 # Gateways keep memos for a restore
 
+Since 0.6.0 the memos say nothing of enrolments, since [the roster never goes back](roster-never-goes-back.md).
+
 Six bugs had one cause: restored coordinators could not know what they had forgotten. They guessed from what the operator did next, and so took an enrolment
 that was not repeated for one that never was, and a gateway that had been drained for one that had died.
 

@@ -118,8 +118,7 @@ def restore_strands_moved_devices(stage: Stage) -> Wrong | None:
     cluster.start()
     wait_for("the restore", lambda: cluster.status()["restored_to"])
     cluster.order("resume")
-    wait_for("a welcome to the former seat", lambda: moved.feeder == 0)
     before, others = len(fleet.saved[0]), len(fleet.saved[1])
     wait_for("20 s of another device's acks", lambda: len(fleet.saved[1]) > others + 100)
-    time.sleep(15)
-    return Wrong("the moved device gets no acks") if len(fleet.saved[0]) == before else None
+    acked = len(fleet.saved[0]) - before
+    return None if acked and moved.feeder == 1 else Wrong(f"it has got {acked} acks, and is on feeder {moved.feeder}")

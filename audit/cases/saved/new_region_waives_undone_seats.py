@@ -1,15 +1,15 @@
 """Devices 100 and 200 are enrolled in a new region after a backup, and 200 is sent first after the restore.
 
-The operator forces a file only if its refusal says nothing of the restore. No export may give one device's readings to
-the other. In the control, the new feeder is in the old region.
+The export must be whole, and give neither device's readings to the other. In the control, the new feeder is in
+the old region.
 """
 
 from harness import Appliance
 from harness.procedures import back_up, restore
 from harness.readings import span
-from harness.tools import attempt, export
+from harness.tools import export
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, case, verdict
 
 DRAWS_W = {100: 1_000, 200: 9_000}
 
@@ -28,15 +28,10 @@ def new_region_waives_undone_seats(stage: Stage) -> Wrong | None:
     fleet.switch_off(DRAWS_W)
     restore(cluster, log)
     fleet.collect(25)
-    code, said = attempt(cluster, "enrol", cluster.enrolment(files[200]), seconds=60)
-    if code != 0 and "restore" in said:
-        return verdict(True, said)
-    if code != 0 and attempt(cluster, "enrol", cluster.enrolment(files[200]), "--force", seconds=60).code != 0:
-        return verdict(True, "the forced enrolment was refused")
+    cluster.enrol_rows(files[200])
     cluster.order("resume")
     fleet.collect(25)
-    code, _, rows = export(cluster, "readings", *span(acked), "--allow-missing")
-    need(code == 0, "the export failed")
+    code, _, rows = export(cluster, "readings", *span(acked))
     ours = [(int(it["device"]), int(it["power_w"])) for it in rows if int(it["device"]) in DRAWS_W]
     wrong = sum(abs(watts - DRAWS_W[device]) > 500 for device, watts in ours)
-    return verdict(not wrong, f"no refusal told of the restore, and {wrong} of {len(ours)} rows have the other's power")
+    return verdict(ours and not wrong, f"exit code {code}, and {wrong} of {len(ours)} rows have the other's power")

@@ -14,11 +14,13 @@ def restore_and_readd(stage: Stage, cluster: Deployment, fleet: Fleet, log: byte
     wait_for("the file", lambda: sealed(cluster))
     fleet.collect(50)
     restore(cluster, log, absent=sealers)
-    fleet.collect(25)
+    wait_for("the advice", lambda: "waits for gateway" in cluster.cli("status"))
     for name in [] if stage.control else sealers:
         cluster.order("node", "remove", name, "--force")
-    cluster.order("resume")
-    fleet.collect(75)
+    if not stage.control:
+        cluster.order("resume")
+        fleet.collect(75)
     cluster.start_nodes(*sealers)
+    cluster.order("resume")
     for name in [] if stage.control else sealers:
         cluster.order("node", "add", name)

@@ -1,6 +1,6 @@
 """A device is enrolled after a backup, and its readings are acked. After the restore, its enrolment is repeated.
 
-Once the operator has resumed, the device's page of that time must have those readings, or be `stale`. The control takes
+Once the operator has resumed, the device's page of that time must have those readings. The control takes
 the backup after the enrolment.
 """
 
@@ -29,4 +29,4 @@ def repeated_enrolment_unmarks_pages(stage: Stage) -> Wrong | None:
     cluster.cli("status", "--wait", "60")
     print(page(cluster, DEVICE, times))
     gone, unmarked = lacking(cluster, {DEVICE: times})
-    return verdict(not unmarked, f"its page lacks {gone} of {len(times)} acked readings, {unmarked} without `stale`")
+    return verdict(not gone, f"its page lacks {gone} of {len(times)} acked readings, {unmarked} without `stale`")

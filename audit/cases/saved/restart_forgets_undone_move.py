@@ -1,6 +1,6 @@
-"""A restore undoes a move of three devices, whose last acks were lost. They stay offline until all nodes restart.
+"""Three devices are moved after a backup. Their last acks were lost. They stay offline until all nodes restart.
 
-The move is then repeated, and no reading may count twice. The control restarts nothing after the restore.
+No reading may count twice. The control restarts nothing after the restore.
 """
 
 import time
@@ -35,7 +35,6 @@ def restart_forgets_undone_move(stage: Stage) -> Wrong | None:
         cluster.wait_until_healthy()
     fleet.delay_s = sound
     wait_for("the backlog", lambda: all(len(fleet.devices[device].unacked) < 5 for device in MOVED))
-    wait_for("the move", lambda: cluster.enrol(MOVED, 1, 0, "move"))
     cluster.order("resume")
     fleet.collect(25)
 

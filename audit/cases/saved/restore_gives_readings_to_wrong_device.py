@@ -1,7 +1,7 @@
 """Devices 100 and 200 are enrolled after a backup.
 
 After the restore, their two files are sent again in the other order. No export may give one's readings to the other.
-The guide says to export that time with --allow-missing. The control keeps the order.
+The control keeps the order.
 """
 
 from harness import Appliance
@@ -29,13 +29,13 @@ def restore_gives_readings_to_wrong_device(stage: Stage) -> Wrong | None:
     fleet.collect(25)
     for device in sorted(DRAWS_W, reverse=not stage.control):
         if attempt(cluster, "enrol", cluster.enrolment([f"{device},0,0,enrol"]), seconds=60)[0] != 0:
-            return verdict(True, "the enrolment was refused")
+            return verdict(False, "the enrolment was refused")
     cluster.order("resume")
     fleet.collect(25)
-    code, _, rows = export(cluster, "readings", *span(acked), "--allow-missing")
+    code, _, rows = export(cluster, "readings", *span(acked))
     ours = [(int(it["device"]), int(it["power_w"])) for it in rows if int(it["device"]) in DRAWS_W]
     wrong = sum(abs(watts - DRAWS_W[device]) > 500 for device, watts in ours)
     return verdict(
-        not wrong,
+        ours and not wrong,
         f"the export exits {code}, and {wrong} of its {len(ours)} rows of the two devices have the other's power",
     )

@@ -1,6 +1,6 @@
 """Ten devices are moved after a backup. Their last acks are lost as the servers go down, and the cluster is restored.
 
-The move is repeated, as backup.md says. No reading may then be counted twice. The control moves no device.
+No reading may be counted twice. The control moves no device.
 """
 
 import time
@@ -27,7 +27,7 @@ def late_pair_doubles_undone_move(stage: Stage) -> Wrong | None:
 
 @case
 def many_undone_moves_double_readings(stage: Stage) -> Wrong | None:
-    """As many further devices are moved as a memo has room for. Those are off. The others must lose no reading."""
+    """Many further devices are moved, which are off. The others must lose no reading."""
     return play(stage, staggered=False, further=16_384)
 
 
@@ -61,15 +61,13 @@ def play(stage: Stage, staggered: bool, further: int = 0, offline: bool = False)
     time.sleep(1)
     stop_all(cluster)
     with fleet.lock:
-        backlog = {id: {it.time_ms for it in fleet.devices[id].unacked.values()} for id in range(10, 40)}
+        backlog = {id: {it.time_ms for it in fleet.devices[id].unacked.values()} for id in range(40)}
     fleet.muted, fleet.delay_s = set(), sound
     restore_on_new_disks(cluster, backup, late)
-    fleet.collect(10)
     if late:
-        fleet.collect(25)
+        wait_for("the pair to count as down", lambda: "waits for gateway" in cluster.cli("status"))
         cluster.start_nodes(*late)
-    if moved:
-        wait_for("the move", lambda: cluster.enrol(moved, 1, 0, "move"))
+    fleet.collect(10)
     cluster.order("resume")
     fleet.collect(50)
     end = max(fleet.saved[0]) - 3000
@@ -83,7 +81,7 @@ def play(stage: Stage, staggered: bool, further: int = 0, offline: bool = False)
     dropped = sum(len(times - set(fleet.saved[id])) for id, times in backlog.items())
     return verdict(
         not twice and not over and not dropped,
-        f"{dropped} readings of devices that stayed are not acked; "
+        f"{dropped} readings of the backlogs are not acked; "
         f"the export has {len(twice)} readings twice; {len(over)} windows of the region's 40 devices count up to "
         f"{max(it['revision'] for it in regions)} readings, and {sum(it['stale'] for it in over)} of those are stale",
     )

@@ -1,7 +1,6 @@
 """The gateways' disks are lost with the coordinators'. After the restore, a new device is enrolled.
 
-That must need --force, or no export may give it the archived readings of an undone device. The control keeps the
-gateways' disks.
+The archived readings of a device that the backup lacks must stay that device's. The control keeps the gateways' disks.
 """
 
 import os
@@ -12,7 +11,7 @@ from harness.procedures import back_up, first_minute, power_cut, restore
 from harness.readings import Acked, sealed
 from harness.tools import attempt
 
-from ..case import Stage, Wrong, case
+from ..case import Stage, Wrong, case, verdict
 from .undone_seats import judge_export, run_first, takes_second
 
 
@@ -54,7 +53,7 @@ def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
         harmless = cluster.enrolment(["301,1,0,enrol"])
         wait_for("an unforced enrolment", lambda: attempt(cluster, "enrol", harmless, seconds=25).code == 0)
     if not takes_second(cluster):
-        return None
+        return verdict(False, "the new device is refused")
     cluster.order("resume")
     fleet.collect(15)
     return judge_export(cluster, acked)

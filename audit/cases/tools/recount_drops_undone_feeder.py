@@ -1,6 +1,6 @@
 """A feeder is made after a backup, and its windows become final. The restore also finds the aggregators' disks lost.
 
-The enrolment is repeated. No window may then be final with fewer readings. The control keeps those disks.
+The windows must become final again, with all readings. The control keeps those disks.
 """
 
 from harness import wait_for, within
@@ -13,8 +13,8 @@ from ..case import Stage, Wrong, case, verdict
 @case
 def recount_drops_undone_feeder(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([4], drill=True, minute=(minute := first_minute()))
-    log, rows = back_up(cluster), ["100,1,0,enrol"]
-    cluster.enrol_rows(rows)
+    log = back_up(cluster)
+    cluster.enrol_rows(["100,1,0,enrol"])
     fleet.switch_on([100])
     fleet.collect(10)
     times = span(fleet.collect(25))
@@ -26,8 +26,7 @@ def recount_drops_undone_feeder(stage: Stage) -> Wrong | None:
         cluster.wipe(name)
     restore(cluster, log)
     fleet.collect(10)
-    cluster.enrol_rows(rows)
     cluster.order("resume")
-    within(10, lambda: final_count(cluster, *times) == before)
+    within(30, lambda: final_count(cluster, *times) == before)
     now = final_count(cluster, *times)
-    return verdict(now in (0, before), f"final windows counted {before} readings, and now {now}")
+    return verdict(now == before, f"final windows counted {before} readings, and now {now}")

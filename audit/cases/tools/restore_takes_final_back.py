@@ -10,10 +10,8 @@ from .undone_seats import run_first
 
 @case
 def undone_enrolment_ends_final(stage: Stage) -> Wrong | None:
-    """Once the enrolment is repeated and the fleet resumes, they must be as they were. The control enrols nothing."""
+    """Once the fleet resumes, they must be as they were. The control enrols nothing."""
     cluster, times, shown = restored(stage)
-    if not stage.control:
-        cluster.enrol_rows(["100,0,0,enrol"])
     cluster.order("resume")
     within(8, lambda: final_count(cluster, *times))
     now = windows(cluster, times)
@@ -22,11 +20,13 @@ def undone_enrolment_ends_final(stage: Stage) -> Wrong | None:
 
 @case
 def restore_takes_final_back(stage: Stage) -> Wrong | None:
-    """They must be final before the resume too. The control resumes."""
-    cluster, times, _ = restored(stage)
+    """They must be so before the resume too. The control resumes."""
+    cluster, times, shown = restored(stage)
     if stage.control:
         cluster.order("resume")
-    return verdict(within(8, lambda: final_count(cluster, *times)), "windows that were final no longer are")
+    within(8, lambda: final_count(cluster, *times))
+    now = windows(cluster, times)
+    return verdict(now == shown, f"the final windows were {shown}, and are now {now}")
 
 
 def restored(stage: Stage) -> tuple[Deployment, tuple[int, int], list[Json]]:

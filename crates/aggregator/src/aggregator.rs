@@ -18,6 +18,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::{RegionId, Window};
 
 use crate::cluster::headcount::Headcount;
+use crate::cluster::recovery::{ArchivedRoster, Recovery};
 use crate::cluster::reports::Cluster;
 use crate::live::balancer::Repeated;
 use crate::live::feed::Head;
@@ -67,6 +68,7 @@ pub struct Aggregator {
     cluster: Cluster,
     access: Access,
     headcount: Headcount,
+    recovery: Recovery,
     fleet: Option<Fleet>,
     regions: BTreeMap<RegionId, OwnedRegion>,
     /// The time of each gateway's newest `Publish`, until that is confirmed.
@@ -91,6 +93,7 @@ impl Aggregator {
             cluster: Cluster::default(),
             access: Access::default(),
             headcount: Headcount::default(),
+            recovery: Recovery::default(),
             fleet: None,
             regions: BTreeMap::new(),
             seen: BTreeMap::new(),
@@ -164,6 +167,7 @@ impl Aggregator {
                     region.balancer.turnouts.reach.insert(time.window(), reach);
                 }
             }
+            (Role::Coordinator, Message::Recovery(message)) => self.recovery.on_message(from, message, out),
             (_, Message::Enrolment(message)) => {
                 self.member
                     .map()
@@ -314,6 +318,7 @@ impl Aggregator {
             map: fleet.map.clone(),
             roster: fleet.roster.clone(),
             roster_until,
+            recovery_advice: self.recovery.advice.clone(),
             layout: fleet.layout.clone(),
             regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
             started: fleet.started,
@@ -325,6 +330,11 @@ impl Aggregator {
             is_tentative: !self.member.time_is_sure(),
             tokens_until: self.access.tokens_until(self.me, &fleet.map),
         })
+    }
+
+    /// What it offers while the catalogue awaits the roster. Without this call, it says that it can't reach an archive.
+    pub fn set_archived_roster(&mut self, archived: ArchivedRoster) {
+        self.recovery.archived = archived;
     }
 
     /// Sends `report`, with this role's counters added. Call it when [`Member::report_due`].

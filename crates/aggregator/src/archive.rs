@@ -6,6 +6,8 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use nordlicht_archive::{Cluster, Logs, Upkeep};
+use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::message::recovery::ArchiveAnswer;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, Role, Roster, lock};
 use nordlicht_runtime::Handle;
@@ -31,8 +33,11 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
         };
         let mut known_troubles = 0;
         while !node.stopping() {
-            let view = views.borrow().clone();
+            let view = views.borrow().clone().filter(|view| view.copies.catalogue().is_some());
+            let is_awaited =
+                view.as_ref().and_then(|view| view.copies.catalogue()).is_none_or(Catalogue::awaits_roster);
             if let Some(view) = view {
+                offer_roster(&api, &view);
                 let troubles = tend(&mut upkeep, &view, &node, &api.archive_gauges, whole_roster);
                 if troubles.len() > known_troubles {
                     tracing::warn!(
@@ -42,10 +47,36 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
                 }
                 known_troubles = troubles.len();
             }
-            std::thread::sleep(EVERY);
+            std::thread::sleep(if is_awaited { EVERY / 4 } else { EVERY });
         }
     };
     std::thread::Builder::new().name("archive".into()).spawn(run).map(drop)
+}
+
+/// Reads the archive's roster once for each recovery.
+fn offer_roster(api: &Api, view: &View) {
+    let awaiting = view.copies.catalogue().filter(|it| it.awaits_roster());
+    let Some((archive, catalogue)) = api.archive.as_ref().zip(awaiting) else {
+        lock(&api.archive_gauges.0).roster = None;
+        return;
+    };
+    if lock(&api.archive_gauges.0).roster.as_ref().is_some_and(|it| !matches!(it, ArchiveAnswer::Unreachable))
+    {
+        return;
+    }
+    let answer = match nordlicht_archive::newest_roster(archive, catalogue) {
+        Ok(Some(roster)) => {
+            // Here, since it reads all tables.
+            roster.print();
+            ArchiveAnswer::Has(roster.into())
+        }
+        Ok(None) => ArchiveAnswer::Empty,
+        Err(error) => {
+            tracing::warn!("can't read the archive's roster, and will try again: {error}");
+            ArchiveAnswer::Unreachable
+        }
+    };
+    lock(&api.archive_gauges.0).roster = Some(answer);
 }
 
 /// Runs a [`Mirror`]. What history lacks goes to `restored`.
@@ -101,7 +132,7 @@ fn tend(
     view: &View,
     node: &Handle,
     gauges: &Gauges,
-    whole_roster: impl FnOnce() -> io::Result<Roster>,
+    whole_roster: impl Fn() -> io::Result<Roster>,
 ) -> Vec<String> {
     let Some(catalogue) = view.copies.catalogue() else { return Vec::new() };
     let (archived, awaited) = view.copies.holdings().map_or((0, 0), |holdings| {
@@ -131,8 +162,7 @@ fn tend(
         .then_some(SealedMessage::ArchiveRecorded(catalogue.version));
     let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.undone));
     let found = upkeep.found_settings().map(SealedMessage::ArchiveHad);
-    let seatings = round.seatings.map(SealedMessage::ArchiveSeatings);
-    for message in found.into_iter().chain(seatings).chain(stock).chain(recorded).map(Message::Sealed) {
+    for message in found.into_iter().chain(stock).chain(recorded).map(Message::Sealed) {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
     round.troubles

@@ -136,6 +136,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             }
             next_tick = now + TICK;
             aggregator.want_megawatts(unbalanced.try_iter());
+            if api.archive.is_some() {
+                aggregator.set_archived_roster(lock(&api.archive_gauges.0).roster.clone());
+            }
             aggregator.tick(now, &mut out);
             queue(&jobs, Job::Save(aggregator.take_chunks()), &store);
             if now >= next_log {

@@ -681,6 +681,15 @@ pub struct Status {
     pub settings_stale: bool,
     /// While the stop is on because the cluster started from a backup: when that ends. Later orders are undone.
     pub restored_to: Option<u64>,
+    /// While the roster is being recovered after a restore, and so no reading is saved: what that waits for, in words.
+    #[serde(default)]
+    pub roster_recovery: Option<String>,
+    /// With `restored_to`: no disk had a roster, so later enrolments and revocations of devices are undone too.
+    #[serde(default)]
+    pub roster_lost: bool,
+    /// The gateways that serve nothing, since their disks have enrolments that the cluster lacks.
+    #[serde(default)]
+    pub foreign_rosters: Vec<String>,
     /// For `If-Match`. What is shown here has all orders up to it.
     pub map_version: u64,
     pub losses: Vec<Loss>,

@@ -2,20 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 
+use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{
     ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss, Undone,
 };
 use nordlicht_core::ranges::hull;
-use nordlicht_core::roster::Seatings;
-use nordlicht_core::{ClusterTime, Roster};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
 use crate::contents::{Contents, Doubt, Search, loss_of_all};
 use crate::lives::Lives;
-use crate::record::{Life, Manifest, Objects, Record, copies};
+use crate::record::{Life, Manifest, Objects};
 use crate::vacancy;
 
 /// The sealed files of one listing, with the sizes that their names give.
@@ -79,21 +77,6 @@ pub fn latecomers(
         Search { archive, objects, manifest: None, is_shared: false, feeders }.run(wanted, |_| ())?;
     files.retain(|id, _| !unreadable.contains(id));
     Ok(files.into_values().take(FILES_IN_AN_ENTRY).collect())
-}
-
-/// The enrolments in this life's rosters. A restore may have undone any, and the newest roster may be of a later history.
-pub fn seatings(archive: &Archive, objects: &Objects, catalogue: &Catalogue) -> io::Result<Arc<Seatings>> {
-    let (mut all, mut read) = (Seatings::default(), BTreeSet::new());
-    for object in Roster::among(Life(Some(catalogue.founded)), objects) {
-        if !read.contains(&object.0)
-            && let Some(roster) = Roster::load(archive, object)?
-        {
-            read.extend(copies(&object.0));
-            let own = Seatings::of(&roster, &BTreeSet::new(), &Seatings::default());
-            all.add_unknown(&own, &Roster::default());
-        }
-    }
-    Ok(all.into())
 }
 
 /// After a restore or a rebuild: the files that the archive must have, for the catalogue to take over in parts.

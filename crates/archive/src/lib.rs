@@ -8,6 +8,7 @@ mod logs;
 mod rebuild;
 mod record;
 mod recorder;
+mod recovery;
 mod s3;
 mod scrub;
 mod upkeep;
@@ -15,5 +16,6 @@ mod vacancy;
 
 pub use logs::{Hour, Logs};
 pub use rebuild::{Rebuilt, damaged_among, rebuild};
+pub use recovery::newest_roster;
 pub use s3::{of_node, open};
 pub use upkeep::{Cluster, Round, Upkeep};

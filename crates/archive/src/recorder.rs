@@ -33,7 +33,6 @@ pub struct Recorder {
     /// What the archive was last seen to have, but for the manifest's time and roster.
     manifest: Option<Manifest>,
     roster: Option<(u64, ClusterTime)>,
-    was_undecided: bool,
     archived_roster: u64,
     /// The founding of a younger cluster. Only a later manifest shows that it is a rehearsal.
     rival: Option<ClusterTime>,
@@ -83,10 +82,6 @@ impl Recorder {
                 miscounts: catalogue.recalled.miscounts.clone(),
             },
         };
-        let is_undecided = is_undecided(cluster);
-        if std::mem::replace(&mut self.was_undecided, is_undecided) != is_undecided {
-            self.roster = None;
-        }
         let rest_us = (seats(roster) * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
         let is_roster_due =
             self.roster.is_none_or(|(version, saved)| version < roster.version && at.0 >= saved.0 + rest_us);
@@ -174,8 +169,8 @@ impl Recorder {
         let life = Life(Some(cluster.catalogue.founded));
         let mut found = None;
         for object in Roster::among(life, objects) {
-            let Some(&[version, count, _]) = Roster::numbers(life, &object.0).as_deref() else { continue };
-            if version < cluster.roster.version && !(self.was_undecided && count >= seats(cluster.roster)) {
+            let Some(&[version, _, _]) = Roster::numbers(life, &object.0).as_deref() else { continue };
+            if version < cluster.roster.version {
                 break;
             } else if copies(&object.0).iter().all(|copy| self.read.contains_key(copy)) {
                 return Ok(version);
@@ -224,12 +219,6 @@ impl Recorder {
         outdated.extend(old.map(|(name, _)| name.clone()));
         Ok(outdated)
     }
-}
-
-/// After a restore, until the operator enrols or resumes. The archive's roster may be the better one till then.
-fn is_undecided(&Cluster { catalogue, roster, settings, .. }: &Cluster) -> bool {
-    let is_unchanged = |since: Window| roster.feeders().iter().all(|roll| roll.last_change() < since);
-    settings.restored_to.is_some() && catalogue.undone().last().is_some_and(|it| is_unchanged(it.end))
 }
 
 /// Each with its number. A file that has no holder is listed too, so that a restore or a rebuild names it as lost.

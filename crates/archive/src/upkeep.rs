@@ -3,20 +3,19 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone, has_archive};
-use nordlicht_core::roster::Seatings;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
 
-use crate::audit::{Legacy, Listing, latecomers, seatings};
+use crate::audit::{Legacy, Listing, latecomers};
 use crate::erasure::Erasure;
 use crate::lives::Lives;
 use crate::record::{Life, List, Manifest, Record};
 use crate::recorder::Recorder;
+use crate::recovery::{miscount, newest_roster};
 use crate::scrub::Scrub;
 use crate::vacancy::Returns;
 
@@ -43,8 +42,6 @@ pub struct Round {
     /// These two come with a `stock`.
     pub lists: ListNews,
     pub undone: Option<Undone>,
-    /// The coordinators must have these before a `stock` that begins an audit.
-    pub seatings: Option<Arc<Seatings>>,
     /// A rebuild would find every archived file of the catalogue, and know their seats.
     pub is_recorded: bool,
     /// The duties that are not done, each with its reason.
@@ -61,8 +58,6 @@ pub struct Upkeep {
     /// The version of the newest settings that this life's manifests had at the first listing, or 0.
     found_settings: Option<u64>,
     legacy: Option<Legacy>,
-    /// They go with the `legacy`.
-    seatings: Arc<Seatings>,
     returns: Returns,
     /// Objects that the catalogue doesn't know, by the last listing.
     unlisted: usize,
@@ -88,7 +83,6 @@ impl Upkeep {
             listing_error,
             found_settings: None,
             legacy,
-            seatings: Arc::default(),
             returns: Returns::default(),
             unlisted,
             recorder,
@@ -128,10 +122,16 @@ impl Upkeep {
     }
 
     /// Call it every few seconds. It may take minutes. `whole_roster` fetches the roster, or a later one, with its seats.
-    pub fn tend(&mut self, cluster: &Cluster, whole_roster: impl FnOnce() -> io::Result<Roster>) -> Round {
+    pub fn tend(&mut self, cluster: &Cluster, whole_roster: impl Fn() -> io::Result<Roster>) -> Round {
         let &Cluster { now, at, catalogue, .. } = cluster;
         let (mut round, is_audited) = (Round::default(), catalogue.unaudited.is_empty());
         self.legacy.take_if(|_| is_audited);
+        // Its files may have feeders that the backup's roster lacks.
+        if catalogue.awaits_roster() {
+            (self.next_listing, self.legacy) = (now, None);
+            round.troubles.push("the roster has yet to be recovered".to_owned());
+            return round;
+        }
         // A manifest of this catalogue would hide the files that it has yet to take over.
         if catalogue.unasked.is_some() {
             self.next_listing = now;
@@ -142,7 +142,7 @@ impl Upkeep {
         let known = (catalogue.losses.last().map(|loss| loss.at), is_audited);
         let has_news = std::mem::replace(&mut self.known, known) != known && self.legacy.is_none();
         if now >= self.next_listing || has_news {
-            let listed = self.list(cluster);
+            let listed = self.list(cluster, &whole_roster);
             self.listing_error = listed.as_ref().err().map(|error| format!("can't list it: {error}"));
             round.stock = listed.ok().filter(|stock| *stock != ArchiveStock::default());
             let is_settled = self.listing_error.is_none() && round.stock.is_none();
@@ -151,7 +151,6 @@ impl Upkeep {
         round.troubles.extend(self.listing_error.clone());
         if let Some(legacy) = &mut self.legacy {
             round.stock = Some(legacy.next_stock(catalogue));
-            round.seatings = (catalogue.unaudited.end == Window::NEVER).then(|| self.seatings.clone());
             round.lists.lost.clone_from(&legacy.lost_lists);
             round.undone = catalogue.lacking_undone(legacy.undone.clone());
             round.troubles.push("the catalogue has yet to take over its files".to_owned());
@@ -186,16 +185,23 @@ impl Upkeep {
         round
     }
 
-    fn list(&mut self, &Cluster { now, at, catalogue, roster, .. }: &Cluster) -> io::Result<ArchiveStock> {
+    fn list(
+        &mut self,
+        &Cluster { now, at, catalogue, roster, .. }: &Cluster,
+        whole_roster: impl Fn() -> io::Result<Roster>,
+    ) -> io::Result<ArchiveStock> {
         let objects = self.archive.0.objects("")?;
         let own = Life(Some(catalogue.founded));
         let versions = objects.iter().filter_map(|(name, _)| Some(Manifest::numbers(own, name)?[1]));
         self.found_settings.get_or_insert_with(|| versions.max().unwrap_or(0));
         let (listing, lives) = (Listing::new(&objects), Lives::load(&self.archive, &objects)?);
         if !catalogue.unaudited.is_empty() {
-            self.seatings = seatings(&self.archive, &objects, catalogue)?;
-            self.legacy =
-                Some(Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?);
+            let mut legacy =
+                Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?;
+            if let Some(archived) = newest_roster(&self.archive, catalogue)? {
+                legacy.undone.miscounts.extend(miscount(&whole_roster()?, &archived, catalogue));
+            }
+            self.legacy = Some(legacy);
             return Ok(ArchiveStock::default());
         }
         let founded = catalogue.founded;

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_archive::{Cluster, Logs, Rebuilt, Round, Upkeep, damaged_among, rebuild};
+use nordlicht_archive::{Cluster, Logs, Rebuilt, Round, Upkeep, damaged_among, newest_roster, rebuild};
 use nordlicht_core::catalogue::{
-    ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Miscount, Recollection, Seal, Undone,
+    ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Finding, Miscount, Recollection, Seal,
+    Undone,
 };
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::settings::Droop;
@@ -111,7 +112,6 @@ struct Life {
     seats: u32,
     roster_version: u64,
     settings_version: u64,
-    restored_to: Option<ClusterTime>,
     now: Mono,
     at: ClusterTime,
 }
@@ -127,7 +127,6 @@ impl Life {
             seats: 7,
             roster_version: 0,
             settings_version: 0,
-            restored_to: None,
             now: Mono(0),
         }
     }
@@ -154,11 +153,7 @@ impl Life {
         self.at.0 += seconds_later * 1_000_000;
         let version = self.roster_version + u64::from(self.seats);
         let roster = &Roster::new(version, Roster::numbered(&[self.seats], 1).feeders().to_vec());
-        let settings = &Settings {
-            version: self.settings_version,
-            restored_to: self.restored_to,
-            ..Settings::new(1, Droop::default())
-        };
+        let settings = &Settings { version: self.settings_version, ..Settings::new(1, Droop::default()) };
         let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
         if let Some(stock) = &round.stock {
@@ -398,8 +393,7 @@ fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
 }
 
 #[test]
-fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_later_roster_until_the_resume()
-{
+fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_once_its_roster_is_recovered() {
     let mut whole = Life { seats: 9, ..Life::with(&[1, 2]) };
     let mut restored = Life::on(&whole.store, whole.catalogue.clone());
     whole.seal(&[3, 4]);
@@ -409,7 +403,13 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     whole.settle();
     restored.catalogue.restore(100);
     restored.catalogue.undo(ClusterTime(1), NOW.window(), Default::default());
-    (restored.roster_version, restored.restored_to) = (100, Some(ClusterTime(1)));
+    restored.catalogue.await_roster(Window(0), 1);
+    restored.roster_version = 100;
+    let round = restored.tend(0);
+    assert!(!round.is_recorded && round.stock.is_none());
+    let offered = newest_roster(&whole.store.archive(), &restored.catalogue).unwrap().unwrap();
+    restored.seats = offered.feeders()[0].seats();
+    restored.catalogue.settle_roster(101, NOW.window(), Finding::Whole);
     assert!(!restored.tend(0).is_recorded);
     assert_eq!(
         (restored.ids().len(), restored.catalogue.unaudited.clone()),
@@ -420,13 +420,20 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     restored.settle();
     assert!(restored.catalogue.files().eq(whole.catalogue.files()) && restored.catalogue.losses.is_empty());
     assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 9);
-    // The operator resumes without the enrolment.
-    restored.restored_to = None;
+    assert_eq!(restored.catalogue.recalled.miscounts(&(Window(0)..Window::NEVER)).count(), 0);
+}
+
+#[test]
+fn an_archive_that_turns_up_with_more_enrolments_than_the_cluster_leaves_their_feeders_marked() {
+    let mut whole = Life { seats: 9, ..Life::with(&[1]) };
+    let backup = whole.catalogue.clone();
+    whole.seal(&[2]);
+    whole.settle();
+    let mut restored = Life::restored(&whole.store, backup, whole.catalogue.sealed_until());
+    restored.roster_version = 100;
     restored.settle();
-    assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 7);
-    restored.seats = 8;
-    restored.settle();
-    assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 8);
+    let marked = restored.catalogue.recalled.miscounts(&(Window(6000)..Window(9000))).cloned();
+    assert_eq!(Vec::from_iter(marked.map(|it| it.reseated)), [[0].into()]);
 }
 
 #[test]

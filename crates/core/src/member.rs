@@ -114,6 +114,11 @@ impl Member {
         folder.duty(self.fetcher.current.is_some())
     }
 
+    /// See [`Self::having_saved`].
+    pub fn saved_until(&self) -> ClusterTime {
+        self.saved_until.unwrap_or_default()
+    }
+
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
         match message {
             MemberMessage::AskTime { boot, sent } => {
@@ -235,7 +240,7 @@ impl Member {
         self.fetcher.behind_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
-    /// The counts of all the map's feeders. On a gateway or relay, the tables of those that it serves follow, each
+    /// The counts of all the map's feeders. On a gateway all tables follow, and on a relay those that it serves, each
     /// time in a new `Arc` of the same version.
     pub fn roster(&self) -> Option<&Arc<Roster>> {
         self.fetcher.current.as_ref().map(|current| &current.roster)
@@ -248,6 +253,11 @@ impl Member {
 
     pub fn has_its_tables(&self) -> bool {
         self.fetcher.has_its_tables()
+    }
+
+    /// Spares it the fetching of the tables that a `saved` roster has. The caller must check that those are the cluster's.
+    pub fn take_tables_of(&mut self, saved: Arc<Roster>) {
+        self.fetcher.take_tables_of(saved);
     }
 
     /// Fetches the table of a feeder that it doesn't serve, and keeps it for a while.

@@ -1,11 +1,11 @@
 //! Which device holds which seat, and when.
 //!
-//! Coordinators have all of it. Other nodes have each feeder's counts, and the [`SeatTable`]s that they need.
+//! Coordinators and gateways have all of it. Other nodes have each feeder's counts, and the [`SeatTable`]s that they need.
 
 mod index;
+mod lineage;
 mod listing;
 mod seat_set;
-mod seatings;
 mod table;
 
 use std::collections::BTreeMap;
@@ -13,10 +13,10 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 pub use index::Index;
+pub use lineage::{Print, Summary};
 pub use listing::{Listing, Run};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 pub use seat_set::SeatSet;
-pub use seatings::Seatings;
 use serde::{Deserialize, Serialize};
 pub use table::{Ids, SeatTable, Term};
 
@@ -45,6 +45,14 @@ impl Roll {
             headcounts: earlier.chain(new.headcounts.iter().filter(|it| it.0 >= from)).copied().collect(),
             ..new
         }
+    }
+
+    /// With a `table` that any number of enrolments have made of its own.
+    pub fn extended(&self, table: SeatTable) -> Self {
+        let new = Self::new(self.region, table);
+        let later = new.headcounts.iter().filter(|it| it.0 >= self.last_change());
+        let all = BTreeMap::from_iter(self.headcounts.iter().chain(later).copied());
+        Self { headcounts: all.into_iter().collect(), ..new }
     }
 
     pub fn headcounts(&self) -> &[(Window, u32)] {
@@ -126,16 +134,18 @@ pub struct Roster {
     /// Built at first use.
     #[serde(skip)]
     index: OnceLock<Index>,
+    #[serde(skip)]
+    print: OnceLock<Print>,
 }
 
 impl Roster {
     pub fn new(version: u64, feeders: Vec<Roll>) -> Self {
-        Self { version, feeders, index: OnceLock::new() }
+        Self { version, feeders, ..Self::default() }
     }
 
     /// `index` must have exactly the seats of `feeders`.
     pub fn indexed(version: u64, feeders: Vec<Roll>, index: Index) -> Self {
-        Self { version, feeders, index: index.into() }
+        Self { version, feeders, index: index.into(), ..Self::default() }
     }
 
     /// Devices numbered from 0 in the order of feeders, with feeder `f` in region `f % regions`.
@@ -181,13 +191,13 @@ impl Roster {
 
     /// Takes the new table, or None to drop the old one.
     pub fn set_table(&mut self, feeder: FeederId, table: Option<Arc<SeatTable>>) {
-        self.index.take();
+        (self.index, self.print) = Default::default();
         if let Some(roll) = self.feeders.get_mut(usize::from(feeder)) {
             roll.table = table;
         }
     }
 
-    /// The feeder had these further headcounts in a time that a restore has undone. Its own hold again from the `end` of that.
+    /// For entries of release 0.5.1: the feeder had these further headcounts in a time that a restore has undone. Its own hold again from the `end` of that.
     pub fn recount(&mut self, feeder: FeederId, end: Window, headcounts: &[(Window, u32)]) {
         let Some(roll) = self.feeders.get_mut(usize::from(feeder)) else { return };
         let mut all = BTreeMap::from_iter(roll.headcounts.iter().chain(headcounts).copied());

@@ -20,6 +20,7 @@ mod intake;
 mod live;
 mod pulse;
 mod replication;
+mod saved_roster;
 pub mod turns;
 
 pub use counters::Counters;

@@ -28,7 +28,12 @@ pub enum Command {
     /// Have every region behave as disarmed, until `resume`. With --dir it needs no aggregator.
     EmergencyStop(Target),
     /// Lift the emergency stop.
-    Resume(Target),
+    Resume {
+        #[command(flatten)]
+        cluster: Target,
+        #[command(flatten)]
+        force: Force,
+    },
     /// Suspend a region's droop law, dispatch and sold products for a fixed activation, for a while.
     Setpoint {
         #[command(flatten)]
@@ -247,7 +252,7 @@ impl Command {
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
             Self::Batches { region, state } => region.give("batches", &Batches { on: state == "on" })?,
             Self::EmergencyStop(cluster) => in_words(super::stop::emergency_stop(cluster)?),
-            Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
+            Self::Resume { cluster, force } => give(&cluster.client()?, &format!("resume{force}"), &())?,
             Self::FeederLimit { cluster, feeder, watts, force, .. } => give(
                 &cluster.client()?,
                 &format!("feeders/{feeder}/limit{force}"),

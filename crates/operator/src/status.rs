@@ -89,11 +89,26 @@ pub fn render(status: &Status) -> String {
     lines.extend(key_change(status));
     lines.extend(status.restored_to.map(|time| {
         format!(
-            "RESTORED FROM A BACKUP that ends at {}. Later orders, enrolments, revocations of devices and tokens, \
-             and changes of nodes are undone. Repeat them before you resume. If nobody has restored it, the \
+            "RESTORED FROM A BACKUP that ends at {}. Later orders and changes of nodes are undone, and revocations \
+             of tokens may be. Repeat them before you resume. If nobody has restored it, the \
              coordinators' logs may have gone back to that time.",
             nordlicht_api::moment::text(time)
         )
+    }));
+    lines.extend(
+        status
+            .roster_recovery
+            .iter()
+            .map(|why| format!("NO READING IS SAVED until the roster is recovered: {why}.")),
+    );
+    if status.roster_lost {
+        lines.push(
+            "NO DISK HAD A ROSTER, so later enrolments and revocations of devices are undone too. Repeat them in their order."
+                .to_owned(),
+        );
+    }
+    lines.extend(status.foreign_rosters.iter().map(|gateway| {
+        format!("{gateway} HAS ENROLMENTS THAT THE CLUSTER LACKS, and serves nothing. Start it on an empty folder, or remove it.")
     }));
     if status.settings_stale {
         lines.push(

@@ -372,20 +372,21 @@ impl Copies {
             && self.catalogue().is_none_or(|it| it.files_in(windows).next().is_some())
     }
 
-    /// Whether a restore may have undone an enrolment that counted in `windows`, or the addition of a gateway. The
-    /// operator repeats such orders before resuming, and `is_repeated` tells whether one may have been, after an undone
-    /// time of which no memo has told.
+    /// Whether a restore may have undone an enrolment that counted in `windows`.
+    ///
+    /// If the gateways' disks may have gone back too, that holds until the `resume`. After a restore under release 0.5 of
+    /// which no memo has told, `is_repeated` tells whether the operator may have repeated one.
     pub fn may_have_undone(
         &self,
         windows: &Range<Window>,
         is_repeated: impl Fn(&Range<Window>) -> bool,
     ) -> bool {
-        let mut undone =
-            self.catalogue().into_iter().flat_map(Catalogue::undone).filter(|it| overlap(it, windows));
-        undone.any(|it| {
-            self.map.settings.restored_to.is_some_and(|ends| ends.window() <= it.start)
-                || self.catalogue().is_some_and(|known| !known.recalled.tells_of(it)) && is_repeated(it)
-        })
+        let Some(catalogue) = self.catalogue() else { return false };
+        let mut untold =
+            catalogue.undone().iter().filter(|it| overlap(it, windows) && !catalogue.recalled.tells_of(it));
+        let is_restoring =
+            |it: &Range<Window>| self.map.settings.restored_to.is_some_and(|ends| ends.window() <= it.start);
+        catalogue.doubts_roster(windows) || untold.any(|it| is_restoring(it) || is_repeated(it))
     }
 
     /// Why owner and copy may lack some of a feeder's `windows` that were published before `started`. None if no

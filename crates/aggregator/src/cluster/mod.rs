@@ -4,5 +4,6 @@ pub mod copies;
 pub mod currency;
 pub mod headcount;
 pub mod notices;
+pub mod recovery;
 pub mod reports;
 pub mod service;

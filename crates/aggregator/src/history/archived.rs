@@ -47,6 +47,8 @@ pub struct Values {
     pub unkept_since: Option<Mono>,
     /// The object on which a query has last failed.
     pub suspect: Option<FileId>,
+    /// Only while the catalogue awaits the roster.
+    pub roster: crate::cluster::recovery::ArchivedRoster,
 }
 
 impl Gauges {

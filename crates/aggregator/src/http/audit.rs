@@ -134,6 +134,7 @@ fn in_words(order: &Order) -> String {
         }
         Order::DefaultLimit { w_per_device } => format!("default limit {w_per_device} W for each device"),
         Order::RevokeToken { id } => format!("revoke token {id:016x}"),
+        Order::Enrol { upload: 0, parts: 0 } => "recovery of the roster".to_owned(),
         Order::Enrol { upload, .. } => format!("enrolment {upload:016x}"),
         Order::AddNode { node, info } => format!("add {node} at {} in site {}", info.peer, info.site),
         Order::DrainNode { node } => format!("drain {node}"),

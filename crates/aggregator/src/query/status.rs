@@ -10,6 +10,7 @@ use nordlicht_core::catalogue::Holdings;
 use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Held, Report};
+use nordlicht_core::message::recovery::ROSTER_IS_FOREIGN;
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
@@ -331,6 +332,25 @@ impl View {
             emergency_stop: self.map.settings.emergency_stop,
             settings_stale: self.doubts_settings(),
             restored_to: self.map.settings.restored_to.map(|time| time.ms()),
+            roster_recovery: copies.catalogue().filter(|it| it.awaits_roster()).map(|_| {
+                self.recovery_advice.clone().unwrap_or_else(|| "the gateways are handing it back".to_owned())
+            }),
+            roster_lost: self
+                .map
+                .settings
+                .restored_to
+                .zip(copies.catalogue())
+                .is_some_and(|(ends, it)| it.has_lost_roster(ends)),
+            foreign_rosters: Vec::from_iter(
+                self.map
+                    .nodes
+                    .keys()
+                    .filter(|it| {
+                        self.report(**it)
+                            .is_some_and(|report| report.gauges.get(ROSTER_IS_FOREIGN) == Some(&1.0))
+                    })
+                    .map(ToString::to_string),
+            ),
             map_version: self.map.version,
             losses: copies.losses(),
             loop_time: self.loop_time(),

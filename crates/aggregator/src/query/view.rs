@@ -23,6 +23,8 @@ pub struct View {
     pub(crate) roster: Arc<Roster>,
     /// From this window on it may have missed an enrolment. [`Window::NEVER`] if it hasn't.
     pub(crate) roster_until: Window,
+    /// What the operator has to do, if the catalogue awaits the roster.
+    pub(crate) recovery_advice: Option<String>,
     pub(crate) layout: Arc<Layout>,
     /// Those that it owns or is joining.
     pub(crate) regions: BTreeMap<RegionId, Arc<RegionView>>,

@@ -215,7 +215,7 @@ impl Gateways {
         };
         let start = start.filter(|_| checked_boot != Some(boot));
         gateway.heard = Some(Heard { at: now, report: report.clone(), former_boot, checked_boot, start });
-        if cluster.catalogue.has_checked(index, report.stamp) {
+        if cluster.catalogue.has_checked(index, report.stamp) && !cluster.catalogue.is_unchecked(index) {
             (gateway.away_since, gateway.inventory) = (now, None);
         }
     }
@@ -245,7 +245,9 @@ impl Gateways {
             if stamp.unreadable {
                 changes
                     .extend(disk.filter(|it| !it.stamp.unreadable).map(|_| Change::Unreadable { gateway }));
-            } else if let Some(disk) = disk.filter(|disk| disk.stamp == stamp) {
+            } else if let Some(disk) =
+                disk.filter(|disk| disk.stamp == stamp && !cluster.catalogue.is_unchecked(gateway))
+            {
                 let is_news = run != disk.log_run || open_from < disk.log_open_from;
                 if position > disk.log_saved || is_news && position == disk.log_saved {
                     is_due |= is_news || disk.log_saved == 0;

@@ -1,12 +1,11 @@
 //! The memos that gateways keep for the coordinators, so that a restore knows what it has undone.
 //!
-//! A memo has what a backup can't know, and readers need: when each feeder's devices last changed, which gateways have
+//! A memo has what a backup can't know, and readers need: which gateways have
 //! readings, which of their disks lack nothing, what was lost, which tokens were revoked, and how far files have gone to an
 //! archive. Each history has a memo of its own, which replaces none of an earlier one. So the same backup can be restored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{
@@ -14,15 +13,12 @@ use nordlicht_core::catalogue::{
 };
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
-use nordlicht_core::roster::Seatings;
 use nordlicht_core::token::has_expired;
-use nordlicht_core::{ClusterTime, Role, Roster};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::headcounts::{self, Headcounts};
-use super::moves::{Move, Moves};
-use crate::state::{Cluster, Command, Format, Recount, State};
+use crate::state::{Cluster, Command, Format, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
@@ -30,15 +26,11 @@ pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
 const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
 /// Between two searches for the files that have left the gateways.
 const SEARCH_EVERY_MS: u64 = 1000;
-/// About 300 kB.
-const MOVES_KEPT: usize = 16_384;
 
 /// It is stored in CBOR, so a further field needs only a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Contents {
     founded: ClusterTime,
-    /// By feeder: its region, and the windows of its last change and of the last at which a device may have left for another seat.
-    feeders: Arc<Vec<(RegionId, Window, Window)>>,
     /// With their sites, and whether they have saved readings.
     gateways: BTreeMap<u16, (String, bool)>,
     losses: Vec<Loss>,
@@ -56,16 +48,6 @@ struct Contents {
     refilled: BTreeMap<u16, u64>,
     #[serde(default)]
     revoked_tokens: BTreeSet<u64>,
-    #[serde(default)]
-    seatings: Arc<Seatings>,
-    /// The newest.
-    #[serde(default)]
-    moves: Arc<Vec<Move>>,
-    /// Those that there was no room for hold from this window, or earlier ones.
-    #[serde(default)]
-    unnamed_by: Option<Window>,
-    #[serde(default)]
-    headcounts: Arc<Headcounts>,
     /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
     #[serde(default)]
     logs: BTreeMap<u16, u64>,
@@ -97,15 +79,13 @@ impl Heading {
 
 #[derive(Default)]
 pub struct Memos {
-    /// The leader's, with the version of its roster.
-    own: Option<(Memo, u64, Contents)>,
+    /// The leader's.
+    own: Option<(Memo, Contents)>,
     searched: ClusterTime,
     /// Those that gateways have handed back.
     told: BTreeMap<u16, Vec<(Heading, Contents)>>,
     /// Those of all of them.
     revoked_tokens: BTreeSet<u64>,
-    /// What the archive's rosters say, which stands in for lost memos.
-    pub archived_seatings: Arc<Seatings>,
 }
 
 impl Memos {
@@ -122,21 +102,8 @@ impl Memos {
 
     /// Brings the leader's memo up to date. Only a leader that `may_archive` looks for archived files.
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
-        let Cluster { map, roster, catalogue, stocked, .. } = cluster;
+        let Cluster { map, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let unchanged = last.filter(|it| it.1 == roster.version);
-        let (feeders, (moves, unnamed_by), seatings) = match unchanged {
-            Some((.., it)) => (it.feeders.clone(), (it.moves.clone(), it.unnamed_by), it.seatings.clone()),
-            None => {
-                let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
-                let vacated = vacated(roster);
-                (
-                    last_changes(roster, &vacated).into(),
-                    newest_moves(roster, &vacated),
-                    Seatings::of(roster, &state.additions.seams.all(), &known).into(),
-                )
-            }
-        };
         let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
         let gateways = staying.map(|(it, info)| (it.index, (info.site.clone(), stocked.contains(&it.index))));
         let unknown = catalogue.unknown_logs().map(|(gateway, site)| (gateway, (site.to_owned(), true)));
@@ -157,15 +124,10 @@ impl Memos {
         let contents = Contents {
             refilled,
             logs,
-            seatings,
-            moves,
-            unnamed_by,
-            headcounts: unchanged.map_or_else(|| Headcounts::of(roster).into(), |it| it.2.headcounts.clone()),
             revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
             founded: catalogue.founded,
-            feeders,
             gateways: gateways.chain(unknown).collect(),
             losses: catalogue.losses.clone(),
             has_archive: last.is_some_and(|(.., last)| last.has_archive)
@@ -190,40 +152,13 @@ impl Memos {
                 }
             }
         };
-        self.own = Some((memo, roster.version, contents));
+        self.own = Some((memo, contents));
     }
 
     /// Whether the gateway's memos show that nothing was left with one copy at some time since it has had this log.
     pub fn was_refilled(&self, gateway: u16, run: u64) -> bool {
         let memos = self.told.get(&gateway).into_iter().flatten();
         memos.filter_map(|(_, it)| it.refilled.get(&gateway)).any(|it| LogMark::are_of_one_log(*it, run))
-    }
-
-    /// The moves that the memos of undone times have, and that the backup lacked.
-    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> Moves {
-        let mut moves = Moves::default();
-        for (contents, undone) in self.of_undone_times(state, catalogue).into_values() {
-            let first_undone = |feeder: FeederId| {
-                let terms = roster.table(feeder).into_iter().flat_map(|table| table.terms());
-                terms.filter(|(_, term)| term.from < undone.end).last().map_or(0, |(seats, _)| seats.end)
-            };
-            let term = |&[(feeder, seat), _]: &Move| roster.table(feeder)?.term(seat);
-            moves
-                .named
-                .extend(contents.moves.iter().filter(|it| term(it).is_none_or(|it| it.from >= undone.end)));
-            let is_recent = |window: Window| window >= undone.start.minus(LAG_WINDOWS);
-            let Some(left_by) = contents.unnamed_by.filter(|it| is_recent(*it)) else { continue };
-            (moves.left_by, moves.undone_until) =
-                (moves.left_by.max(left_by), moves.undone_until.max(undone.end));
-            for (feeder, &(_, change, left)) in (0..=FeederId::MAX).zip(contents.feeders.iter()) {
-                moves.left.extend(is_recent(left).then_some(feeder));
-                if is_recent(change) {
-                    let first = moves.firsts.entry(feeder).or_insert(SeatId::MAX);
-                    *first = first_undone(feeder).min(*first);
-                }
-            }
-        }
-        moves
     }
 
     /// Puts [`Change::Replaced`] before the check of each gateway that has got its present disk in an undone time.
@@ -250,49 +185,11 @@ impl Memos {
         }
     }
 
-    /// What the state has yet to learn of the revocations and enrolments of other histories.
-    pub fn undone_orders(&self, at: ClusterTime, state: &State, cluster: &Cluster) -> Option<Command> {
-        if state.format < Format::V5 {
-            return None;
-        }
+    /// The tokens that other histories have revoked, and the state has not.
+    pub fn undone_revocations(&self, at: ClusterTime, state: &State, cluster: &Cluster) -> Option<Command> {
         let revived = self.revoked_tokens.difference(&cluster.map.settings.revoked_tokens);
         let tokens = Vec::from_iter(revived.copied().filter(|id| !has_expired(*id, at)));
-        if !tokens.is_empty() {
-            return Some(Command::Revoked { at, tokens });
-        }
-        if let Some(recount) = self.recount(state, cluster) {
-            return Some(Command::Recount(recount.into()));
-        }
-        let (memos, known) =
-            (self.of_undone_times(state, &cluster.catalogue), &state.additions.undone_seatings);
-        let has_news = memos.keys().any(|version| !cluster.catalogue.recalled.memos.contains(version));
-        if !has_news && cluster.catalogue.unaudited.end != Window::NEVER {
-            return None;
-        }
-        let mut all = Seatings::clone(known);
-        memos.values().for_each(|(contents, _)| all.add_undone(&contents.seatings, &cluster.roster));
-        all.add_unknown(&self.archived_seatings, &cluster.roster);
-        (all != **known).then(|| Command::UndoneSeatings(all.into()))
-    }
-
-    /// The headcounts of the last undone time, if the newest memo of all has been read and knows every one.
-    fn recount(&self, state: &State, cluster: &Cluster) -> Option<Recount> {
-        let Cluster { roster, catalogue, .. } = cluster;
-        let miscount = headcounts::to_recount(state, cluster).filter(|_| state.enrolments_waiting() == 0)?;
-        let mut memos = self.of_undone_times(state, catalogue);
-        memos.retain(|_, (_, undone)| **undone == miscount.windows);
-        let (newest, undone) = *memos.values().last()?;
-        let has_told = |gateway| {
-            self.told.get(gateway).into_iter().flatten().any(|it| it.0.precedes_restore(undone, state))
-        };
-        let regions = roster.feeders().iter().map(|it| it.region).take(newest.feeders.len());
-        let is_whole = newest.gateways.keys().all(has_told)
-            && regions.eq(newest.feeders.iter().map(|it| it.0))
-            && memos.iter().all(|(version, (it, _))| {
-                catalogue.recalled.memos.contains(version) && it.founded == catalogue.founded
-            });
-        let others = memos.values().map(|(it, _)| &*it.headcounts);
-        is_whole.then(|| newest.headcounts.recount(others, roster, miscount))?
+        (state.format >= Format::V5 && !tokens.is_empty()).then_some(Command::Revoked { at, tokens })
     }
 
     /// By their versions, each with the time that it tells of.
@@ -333,102 +230,14 @@ impl Memos {
             catalogue.lacking_undone(earlier).map(Change::Undone).into_iter().chain([recalled])
         });
         let first = (!catalogue.recalled.is_kept).then_some(Change::KeepsMemos);
-        first.into_iter().chain(changes).chain(self.nothing_undone(state, cluster)).collect()
+        first.into_iter().chain(changes).collect()
     }
-
-    /// A gateway hands its memos only to the leader that checks it, so a later one has to ask.
-    pub fn lacks(&self, gateway: u16, state: &State, cluster: &Cluster) -> bool {
-        !self.told.contains_key(&gateway)
-            && (untold(state, cluster).is_some() || headcounts::to_recount(state, cluster).is_some())
-    }
-
-    /// Says that the last restore has undone no enrolment, if any memo is from before it.
-    fn nothing_undone(&self, state: &State, cluster: &Cluster) -> Option<Change> {
-        let (undone, catalogue) = (untold(state, cluster)?, &cluster.catalogue);
-        let mut own = self.told.values().flatten().filter(|(_, it)| it.founded == catalogue.founded);
-        own.any(|(heading, _)| heading.precedes_restore(undone, state)).then(|| {
-            let miscounts = vec![Miscount { windows: undone.clone(), ..Miscount::default() }];
-            Change::Undone(Undone { times: Vec::new(), miscounts })
-        })
-    }
-}
-
-/// The time that the last restore has undone, if the memos have told of no enrolment in it by its `resume`.
-fn untold<'a>(state: &State, cluster: &'a Cluster) -> Option<&'a Range<Window>> {
-    resumed(state, cluster).filter(|it| !cluster.catalogue.recalled.tells_of(it))
-}
-
-/// The time that the last restore has undone, once the operator has resumed and no memo is awaited.
-pub fn resumed<'a>(state: &State, Cluster { map, catalogue, .. }: &'a Cluster) -> Option<&'a Range<Window>> {
-    let is_due =
-        state.format >= Format::V5 && map.settings.restored_to.is_none() && !catalogue.awaits_memos();
-    catalogue.undone().last().filter(|_| is_due)
-}
-
-/// The seats whose devices may have left for others, oldest first.
-fn vacated(roster: &Roster) -> Vec<(FeederId, SeatId, SeatId, Window)> {
-    let terms = || {
-        let tables =
-            (0..=FeederId::MAX).zip(roster.feeders()).filter_map(|(feeder, it)| Some((feeder, it.table()?)));
-        tables.flat_map(|(feeder, table)| table.terms().map(move |(seats, term)| (feeder, seats, term)))
-    };
-    let last_joining = terms().map(|(.., term)| term.from).max().unwrap_or_default();
-    // A revoked device may have been reinstated, on a new seat.
-    let left = terms().filter(|(.., term)| term.moved || term.until <= last_joining);
-    let mut left =
-        Vec::from_iter(left.map(|(feeder, it, term)| (feeder, it.start, it.end, term.until.max(term.from))));
-    left.sort_by_key(|(.., from)| *from);
-    left
-}
-
-/// And the window of the newest that there is no room for.
-fn newest_moves(
-    roster: &Roster,
-    vacated: &[(FeederId, SeatId, SeatId, Window)],
-) -> (Arc<Vec<Move>>, Option<Window>) {
-    let mut seats = vacated
-        .iter()
-        .rev()
-        .flat_map(|&(feeder, first, end, left)| (first..end).map(move |it| (feeder, it, left)));
-    let mut moves = Vec::new();
-    for (feeder, seat, left) in seats.by_ref().take(MOVES_KEPT) {
-        let device = roster.table(feeder).and_then(|table| table.device(seat));
-        let later =
-            device.into_iter().flat_map(|it| roster.history(it)).filter(|(_, term)| term.from >= left);
-        moves.extend(
-            later.map(|(new, _)| [(new.feeder, new.index), (feeder, seat)]).filter(|[new, old]| new != old),
-        );
-        if moves.len() >= MOVES_KEPT {
-            break;
-        }
-    }
-    (moves.into(), seats.next().map(|(.., left)| left))
-}
-
-fn last_changes(
-    roster: &Roster,
-    vacated: &[(FeederId, SeatId, SeatId, Window)],
-) -> Vec<(RegionId, Window, Window)> {
-    let mut all = Vec::from_iter(roster.feeders().iter().map(|it| (it.region, it.last_change(), Window(0))));
-    vacated.iter().for_each(|&(feeder, .., from)| all[usize::from(feeder)].2 = from);
-    all
 }
 
 impl Contents {
     fn compare(&self, memo: u64, undone: Range<Window>, state: &State, cluster: &Cluster) -> Recollection {
-        let Cluster { roster, catalogue, .. } = cluster;
-        let mut miscount = Miscount { windows: undone.clone(), ..Miscount::default() };
-        for (feeder, &(region, change, moved)) in (0..=FeederId::MAX).zip(self.feeders.iter()) {
-            let is_undone = |window: Window| {
-                window >= undone.start.minus(LAG_WINDOWS)
-                    && !roster.roll(feeder).is_some_and(|roll| roll.changes_in(window..window.plus(1)))
-            };
-            if is_undone(change) {
-                miscount.feeders.insert(feeder);
-                miscount.regions.insert(region);
-                miscount.reseated.extend(is_undone(moved).then_some(feeder));
-            }
-        }
+        let (catalogue, miscount) =
+            (&cluster.catalogue, Miscount { windows: undone.clone(), ..Miscount::default() });
         // A tentative restore may have versions below the memo's.
         let since = memo.min(state.history.restored);
         let (mut joined, mut removed) = (BTreeSet::new(), BTreeSet::new());

@@ -5,12 +5,10 @@
 
 mod comparisons;
 mod gateways;
-mod headcounts;
 mod inventories;
 mod memos;
 mod mending;
 pub(crate) mod missing;
-mod moves;
 mod repair;
 mod retention;
 mod sealing;
@@ -24,7 +22,6 @@ use gateways::Gateways;
 use inventories::{Inventories, Told};
 use memos::Memos;
 use mending::Mending;
-use moves::UndoneMoves;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
@@ -80,7 +77,6 @@ pub struct History {
     comparisons: Comparisons,
     inventories: Inventories,
     memos: Memos,
-    moves: UndoneMoves,
     /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
@@ -104,7 +100,6 @@ impl History {
             comparisons: Comparisons::default(),
             inventories: Inventories::default(),
             memos: Memos::default(),
-            moves: UndoneMoves::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -152,7 +147,6 @@ impl History {
                 );
                 self.gateways.on_inventory(from.index, stamp, files);
             }
-            (Role::Gateway, SealedMessage::Filled(filled)) => self.moves.on_filled(from.index, filled),
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
                 if let Some(update) = cluster.catalogue.update(after) {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
@@ -161,7 +155,6 @@ impl History {
             (Role::Aggregator, SealedMessage::ArchiveStock(stock, lists, undone)) => {
                 self.retention.on_stock(stock, lists, undone)
             }
-            (Role::Aggregator, SealedMessage::ArchiveSeatings(all)) => self.memos.archived_seatings = all,
             (Role::Aggregator, SealedMessage::Comparison(comparison)) => {
                 self.comparisons.on_comparison(comparison)
             }
@@ -191,11 +184,10 @@ impl History {
             self.retention.start_term();
         }
         // Before the check of the gateway that has told of them, since orders wait for that.
-        if let Some(command) = self.memos.undone_orders(at, state, cluster) {
+        if let Some(command) = self.memos.undone_revocations(at, state, cluster) {
             return Some(command);
         }
         let catalogue = &cluster.catalogue;
-        self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
         let mut changes = self.memos.changes(state, cluster);
         changes
             .extend(self.gateways.changes(at, cluster, |gateway, run| self.memos.was_refilled(gateway, run)));
@@ -204,31 +196,35 @@ impl History {
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         tenures::end_parted(cluster, &states, &mut changes);
         tenures::plan(past_readings, cluster, &states, &mut changes);
-        sealing::adopt_unlisted(catalogue, &states, &mut changes);
-        self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
-        if self.sealing.is_hurried(at, catalogue) {
-            self.next_round = now + ROUND_WHILE_SEALING;
-        }
-        missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
-        self.comparisons.plan(cluster, &mut changes);
-        let of_sealing = changes.len();
-        self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
-        self.mending.plan((now, at), catalogue, &states, &mut changes);
-        self.retention.plan((now, at), catalogue, &states, &mut changes);
-        // Files stay where they are while a supplement is compared with them.
-        for change in &mut changes[of_sealing..] {
-            if let Change::Surplus { files, .. } = change {
-                files.retain(|file| !self.sealing.compares(*file));
+        // Files may have feeders and seats that the backup's roster lacks.
+        if state.recovery().is_none() {
+            self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
+            sealing::adopt_unlisted(catalogue, &states, &mut changes);
+            self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
+            if self.sealing.is_hurried(at, catalogue) {
+                self.next_round = now + ROUND_WHILE_SEALING;
             }
+            missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
+            self.comparisons.plan(cluster, &mut changes);
+            let of_sealing = changes.len();
+            self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
+            self.mending.plan((now, at), catalogue, &states, &mut changes);
+            self.retention.plan((now, at), catalogue, &states, &mut changes);
+            // Files stay where they are while a supplement is compared with them.
+            for change in &mut changes[of_sealing..] {
+                if let Change::Surplus { files, .. } = change {
+                    files.retain(|file| !self.sealing.compares(*file));
+                }
+            }
+            changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
         }
-        changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
-        self.moves.tell((at.window(), catalogue), || self.memos.undone_moves(state, cluster), &states, out);
         for (gateway, state) in states.running() {
             let (disk, compared) = (catalogue.disks.get(&gateway), self.sealing.copies(gateway));
             let unlisted = disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied();
             let mut jobs = Jobs {
                 version: catalogue.version,
-                checked: disk.map(|disk| disk.stamp),
+                // One that has run through a restore is checked again, with the same stamp.
+                checked: disk.map(|disk| disk.stamp).filter(|_| !catalogue.is_unchecked(gateway)),
                 kept_from: catalogue.kept_from,
                 cut_until: catalogue.cut_until,
                 trimmable: catalogue.trimmable(gateway),
@@ -249,9 +245,6 @@ impl History {
                 out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::MakeUp(lost)));
             }
             out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs.into())));
-        }
-        for (gateway, _) in states.running().filter(|it| self.memos.lacks(it.0, state, cluster)) {
-            out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::AskInventory));
         }
         // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.
         let is_due = !changes.is_empty() && self.pace.take(now, catalogue.version);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_core::map_update::MapId;
 use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::recovery::RecoveryMessage;
 use nordlicht_core::message::roster::RosterQuestion;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
@@ -31,6 +32,11 @@ pub enum Job {
         question: RosterQuestion,
         roster: Arc<Roster>,
     },
+    /// Tells a gateway what the roster's print is.
+    TellPrint {
+        to: NodeId,
+        roster: Arc<Roster>,
+    },
     DraftEnrolment(Arc<State>),
     /// Freeing the rows of an enrolment takes time too.
     Discard(Arc<State>),
@@ -44,7 +50,7 @@ impl Job {
         match self {
             Self::Plan(_) => 0,
             Self::KeepMap(_) | Self::SendMap { .. } => 1,
-            Self::Answer { .. } => 2,
+            Self::Answer { .. } | Self::TellPrint { .. } => 2,
             Self::DraftEnrolment(_) | Self::Discard(_) => 3,
         }
     }
@@ -94,6 +100,11 @@ impl Background for Worker {
             Job::Answer { to, id, question, roster } => {
                 let answer = answers::of_roster(&roster, question);
                 out.send(to, Message::Member(MemberMessage::Roster { id, answer }));
+            }
+            Job::TellPrint { to, roster } => {
+                let standing =
+                    RecoveryMessage::Standing { version: roster.version, print: Some(roster.print()) };
+                out.send(to, Message::Recovery(standing));
             }
             Job::DraftEnrolment(state) => state.draft_enrolment(),
             Job::Discard(_) => {}

@@ -144,7 +144,7 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
-    fn serves_maps(&self, now: Mono) -> bool {
+    pub(super) fn serves_maps(&self, now: Mono) -> bool {
         let is_ready = self.floor.is_some() && !self.shown.has_missed_a_history();
         let needs_time = self.leader.is_some() && self.time(now).is_none() && self.names_the_voters();
         (is_ready || needs_time) && self.shown.lost().is_none()
@@ -152,7 +152,7 @@ impl<B: Background> Coordinator<B> {
 
     /// A node that has restarted would take this map, and lose orders and enrolments that it had. If most
     /// coordinators have no later one, their logs have gone back, and [`super::Shown`] deals with that.
-    fn lags_behind(&self, now: Mono, node: NodeId) -> bool {
+    pub(super) fn lags_behind(&self, now: Mono, node: NodeId) -> bool {
         self.shown.is_ahead(node) && !self.is_current(now)
     }
 

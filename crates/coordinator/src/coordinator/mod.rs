@@ -11,6 +11,7 @@ mod members;
 mod node_changes;
 pub(crate) mod peers;
 mod planner;
+pub mod recovery;
 mod regional;
 mod removals;
 mod requests;
@@ -39,6 +40,7 @@ pub use self::lineage::TOGETHER;
 use self::node_changes::NodeChanges;
 use self::peers::{Gossip, PeerMessage, Peers};
 use self::planner::{Input, Round};
+use self::recovery::Offers;
 use self::removals::{Holders, Partings};
 use self::requests::{Context, Requests, Spread};
 pub use self::shown::Seen;
@@ -129,6 +131,7 @@ pub struct Coordinator<B = Worker> {
     holders: Holders,
     notices: Notices,
     warnings: Warnings,
+    offers: Offers,
     node_changes: NodeChanges,
     peers: Peers,
     requests: Requests,
@@ -190,6 +193,7 @@ impl<B: Background> Coordinator<B> {
             holders: Holders::default(),
             notices: Notices::default(),
             warnings: Warnings::default(),
+            offers: Offers::new(setup.thresholds.limits.archive_after.is_some()),
             node_changes: NodeChanges::default(),
             background,
             peers: Peers::default(),
@@ -277,6 +281,10 @@ impl<B: Background> Coordinator<B> {
             Message::Sealed(SealedMessage::ArchiveHad(version)) if from.role == Role::Aggregator => {
                 self.shown.hear_of_archive(version, &self.state);
             }
+            // The catalogue would lift the marks from answers that the aggregator still gives by the backup's roster.
+            Message::Sealed(SealedMessage::FetchCatalogue(_))
+                if self.node_changes.map_of(from) < self.state.additions.recovered => {}
+            Message::Recovery(message) => self.on_recovery_message(now, from, message, out),
             Message::Sealed(message) if self.floor.is_some() => {
                 self.run(now, Job::Plan(Input::Sealed(from, Box::new(message))), out)
             }
@@ -286,7 +294,7 @@ impl<B: Background> Coordinator<B> {
             Message::Admin(message) => {
                 let parting_relays =
                     self.cluster().map_or_else(Vec::new, |it| self.partings.running(now, &it.map));
-                let is_current = self.is_current(now);
+                let (is_current, recovery) = (self.is_current(now), self.recovery_progress());
                 let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
@@ -302,6 +310,7 @@ impl<B: Background> Coordinator<B> {
                         .chain(self.holders.recent(now))
                         .collect(),
                     parting_relays,
+                    recovery,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);
@@ -329,6 +338,7 @@ impl<B: Background> Coordinator<B> {
         };
         self.keep_history(now, time, out);
         self.press_stop(now, time, cluster, out);
+        self.recover_roster(now, time, cluster, out);
         if voters.majority(|voter| self.peers.recent(now, voter).map(|gossip| gossip.caught_up)) == Some(true)
         {
             self.timekeeper.in_majority = time;

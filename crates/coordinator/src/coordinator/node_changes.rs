@@ -68,6 +68,11 @@ impl NodeChanges {
         }
     }
 
+    /// The version of the map that an aggregator has last shown.
+    pub fn map_of(&self, aggregator: NodeId) -> Option<u64> {
+        self.shown.get(&aggregator).copied()
+    }
+
     pub fn open(&self) -> Changes {
         let with = |kind| {
             self.open.values().filter(|it| it.1 == kind || it.1 == Kind::Replaced).map(|it| it.0).collect()

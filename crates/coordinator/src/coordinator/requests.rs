@@ -12,6 +12,7 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
+use super::recovery::Progress;
 use super::unsaved_stop::{Stop, UnsavedStop};
 use crate::state::{Command, Format, Signed, State, judge_drain, judge_removal};
 
@@ -33,6 +34,8 @@ pub struct Context<'a> {
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
+    /// Set while the roster is a backup's.
+    pub recovery: Option<Progress>,
 }
 
 #[derive(Debug)]
@@ -186,7 +189,7 @@ impl Requests {
         id: u64,
         token: Token,
         request: Request,
-        precondition: Precondition,
+        mut precondition: Precondition,
         context: Context,
     ) -> Result<Step, Refusal> {
         let Context { state, time: at, .. } = context;
@@ -224,6 +227,8 @@ impl Requests {
         let is_redating = state.history.tentative_since.is_some() && !context.is_tentative;
         let (is_restoring, awaits_memos) =
             (cluster.map.settings.restored_to.is_some(), cluster.catalogue.awaits_memos());
+        let has_lost_roster =
+            cluster.map.settings.restored_to.is_some_and(|it| cluster.catalogue.has_lost_roster(it));
         match request {
             Request::Audit { .. }
                 if !context.is_current
@@ -259,17 +264,10 @@ impl Requests {
                  give the order with --dir"
                     .into(),
             )),
-            Request::Order(Order::Enrol { .. }) if awaits_memos && !precondition.force => {
-                Err(Refusal::Unheard(
-                    "the gateways have yet to tell which enrolments the restore has undone; start or \
-                 remove them"
-                        .into(),
-                ))
-            }
-            Request::Order(Order::Enrol { .. }) if state.has_untold_seatings() && !precondition.force => {
+            Request::Order(Order::Enrol { .. }) if !precondition.force && has_lost_roster => {
                 Err(Refusal::NeedsForce(
-                    "no gateway is left to tell which enrolments the restore has undone, and new devices would \
-                     get their stored readings; repeat those first, in their order"
+                    "no disk had a roster, so the enrolments since the backup are undone, and new devices could get their \
+                     stored readings; repeat those first, in their order"
                         .into(),
                 ))
             }
@@ -296,6 +294,17 @@ impl Requests {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
             Request::Order(order) => {
+                match (&order, &context.recovery) {
+                    (Order::Enrol { .. }, Some(progress)) => return Err(progress.refusal_of_enrolment()),
+                    (Order::EmergencyStop { stop: false }, Some(progress)) if !precondition.force => {
+                        return Err(progress.refusal_of_resume());
+                    }
+                    // In the log, a forced resume believes a single gateway. The operator must have been told of one.
+                    (Order::EmergencyStop { stop: false }, Some(progress)) => {
+                        precondition.force = matches!(progress, Progress::OneWitness(_))
+                    }
+                    _ => {}
+                }
                 // Logs have such orders that were accepted, so these are no rules of the state.
                 match order {
                     Order::AddNode { node, .. } if !precondition.force => judge_addition(&cluster.map, node)?,

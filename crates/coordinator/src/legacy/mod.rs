@@ -7,6 +7,7 @@
 
 pub mod holders;
 pub mod precedence;
+pub mod seatings;
 pub mod upgrade;
 mod v1;
 mod v2;

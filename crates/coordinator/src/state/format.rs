@@ -5,14 +5,14 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use nordlicht_core::roster::Seatings;
 use nordlicht_core::{ClusterTime, catalogue};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use super::changes::Changes;
 use super::dates::Dates;
-use super::{Folders, Outcomes, State};
+use super::{Folders, Outcomes, Recovery, State};
+use crate::legacy::seatings::{Seams, Seatings};
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
@@ -51,7 +51,7 @@ pub struct Additions {
     pub(crate) undone_seatings: Arc<Seatings>,
     /// The public addresses that a restore has taken relays from. They may still run there.
     pub(crate) former_relays: Vec<SocketAddr>,
-    pub(crate) seams: super::seatings::Seams,
+    pub(crate) seams: Seams,
     /// Blocks may have carried readings.
     pub(crate) readers_upgraded: bool,
     /// The figures of dispatches, and of streamed setpoints.
@@ -61,6 +61,11 @@ pub struct Additions {
     pub(super) folders: Folders,
     #[serde(skip_serializing_if = "Changes::is_empty")]
     pub(super) changes: Changes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) recovery: Option<Recovery>,
+    /// The version at which the last recovery of the roster ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) recovered: Option<u64>,
 }
 
 impl State {

@@ -105,7 +105,7 @@ impl State {
 pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     let State { cluster: Some(cluster), history, .. } = state else { return };
     let &Beginning { at, started, is_tentative, behind_us, step, shown, ref restore } = beginning;
-    let map = Arc::make_mut(&mut cluster.map);
+    let (map, roster_version) = (Arc::make_mut(&mut cluster.map), cluster.roster.version);
     let has_lost = shown > map.version || history.has_lost(shown);
     // Each coordinator that has found copies says so, and the operator may have resumed in between.
     let is_entered = |restore: &&Restore| {
@@ -133,7 +133,10 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         if is_dated {
             let catalogue = Arc::make_mut(&mut cluster.catalogue);
             catalogue.restore(version);
-            let later = state.audit.iter().filter(|it| it.version > history.restored);
+            let later = state
+                .audit
+                .iter()
+                .filter(|it| it.version > history.restored && !restore::is_by_coordinators(it));
             let enrolled = later.filter(|it| matches!(it.order, Order::Enrol { .. })).map(|it| it.at).min();
             catalogue.date_restore(step.from, at, enrolled);
         }
@@ -148,6 +151,7 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         let ends = restore.map(|restore| restore.ends).or(last_order).unwrap_or_default();
         restore::outrank(state, index, restore.and_then(|restore| restore.coordinators.as_ref()));
         restore::stop(state, version, at, ends);
+        state.begin_recovery(ends, roster_version, restore.is_none());
     } else if is_dated {
         restore::outrank(state, index, None);
     }

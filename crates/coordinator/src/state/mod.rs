@@ -9,9 +9,9 @@ mod format;
 mod history;
 mod orders;
 mod precedence;
+mod recovery;
 mod redundancy;
 mod restore;
-mod seatings;
 mod step;
 mod stops;
 mod streams;
@@ -28,17 +28,18 @@ use nordlicht_core::message::admin::{
     AUDITED_BOOKINGS, AuditEntry, FORCED_TWIN, Figures, Order, Precondition, Refusal, Reply, Row,
 };
 use nordlicht_core::message::member::Place;
-use nordlicht_core::roster::Seatings;
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId, Window};
+pub use recovery::{Recovery, RecoveryAction, RecoveryStep};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
-pub use restore::{Recount, Restore};
+pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 
+use crate::legacy::seatings::{Recount, Seatings};
 use crate::legacy::upgrade;
 use crate::placement;
 
@@ -160,7 +161,7 @@ pub enum Command {
         at: ClusterTime,
         tokens: Vec<u64>,
     },
-    /// All that restores are known to have undone. Since format 5.
+    /// Only in entries of format 5.
     UndoneSeatings(Arc<Seatings>),
     /// Every gateway and aggregator has left release 0.5.0. Since format 5.
     ReadersUpgraded,
@@ -170,7 +171,7 @@ pub enum Command {
         figures: Figures,
         is_streamed: bool,
     },
-    /// Since format 5.
+    /// Only in entries of format 5.
     Recount(Arc<Recount>),
     /// Since format 6.
     Folders(FolderChanges),
@@ -192,6 +193,8 @@ pub enum Command {
         warnings: Vec<String>,
         is_streamed: bool,
     },
+    /// Since format 6.
+    Recover(Arc<RecoveryStep>),
 }
 
 impl Command {
@@ -350,8 +353,9 @@ impl State {
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Revoked { at, ref tokens } => restore::revoke_again(self, index, at, tokens),
             Command::UndoneSeatings(ref all) => self.additions.undone_seatings = all.clone(),
-            Command::Recount(ref recount) => restore::recount(self, index, recount),
             Command::Folders(ref changes) => self.change_folders(changes),
+            Command::Recount(ref recount) => recount.apply(self, index),
+            Command::Recover(ref step) => self.recover(index, step),
             Command::ReadersUpgraded => self.additions.readers_upgraded = true,
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
@@ -435,6 +439,7 @@ impl State {
         }
         if let Some((_, complete_until)) = founding.archived {
             restore::stop(self, version, at, complete_until);
+            self.begin_recovery(complete_until, founding.roster.version, false);
             self.note_restore_since(0);
         }
     }
@@ -459,6 +464,9 @@ impl State {
             self.note_date(&order, &who, &precondition, true_time);
             self.note_undated_setpoint(&order, true_time);
             self.forget_folders_of_removed_nodes();
+            if order == (Order::EmergencyStop { stop: false }) {
+                self.note_resume(index, precondition.force);
+            }
         }
         let is_streamed = order.is_streamed();
         // It may have been on its way while the time stepped.
@@ -521,7 +529,7 @@ impl State {
     }
 }
 
-fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, limit: usize) {
+pub(crate) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, limit: usize) {
     let queue = Arc::make_mut(queue);
     if queue.len() >= limit {
         queue.pop_front();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::{Format, History, State};
@@ -15,7 +15,7 @@ use super::{Format, History, State};
 /// How many former places are remembered, of coordinators and of relays.
 const FORMER_KEPT: usize = 16;
 /// In the audit log.
-const WHO: &str = "the coordinators";
+pub(super) const WHO: &str = "the coordinators";
 
 /// What the coordinators know of the copies that they start from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,26 +24,6 @@ pub struct Restore {
     pub last_index: u64,
     /// Those of the config, unless it names more than the backup's, which all answer.
     pub coordinators: Option<BTreeMap<u16, NodeInfo>>,
-}
-
-/// How many devices the feeders had in a time that a restore has undone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recount {
-    /// The version of the roster that it is for.
-    pub basis: u64,
-    pub end: Window,
-    pub headcounts: BTreeMap<FeederId, Vec<(Window, u32)>>,
-}
-
-/// Not while an enrolment waits, since gateways would take the new roster for its outcome.
-pub fn recount(state: &mut State, version: u64, Recount { basis, end, headcounts }: &Recount) {
-    let is_idle = state.enrolments_waiting() == 0;
-    let Some(cluster) = state.cluster.as_mut().filter(|it| is_idle && it.roster.version == *basis) else {
-        return;
-    };
-    let (map, roster) = (Arc::make_mut(&mut cluster.map), Arc::make_mut(&mut cluster.roster));
-    (map.version, map.roster_version, roster.version) = (version, version, version);
-    headcounts.iter().for_each(|(feeder, own)| roster.recount(*feeder, *end, own));
 }
 
 /// Gives the version of the entry at `index` to all that a node may have a later one of.
@@ -113,20 +93,27 @@ pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: Clust
     let sites = map.with_role(Role::Gateway).map(|(node, info)| (node.index, info.site.clone()));
     let until = if state.history.tentative_since.is_some() { Window::NEVER } else { at.window() };
     catalogue.undo(restored_to, until, sites.collect());
-    let (order, note) = (Order::EmergencyStop { stop: true }, note(at, restored_to));
+    let (order, note) = (Order::EmergencyStop { stop: true }, note(at, restored_to, state.format));
     state.enter(AuditEntry { number: 0, at, token: 0, who: WHO.to_owned(), order, version, note });
 }
 
+pub fn is_by_coordinators(entry: &AuditEntry) -> bool {
+    (entry.token, entry.who.as_str()) == (0, WHO)
+}
+
 pub fn is_stop(entry: &AuditEntry) -> bool {
-    (entry.token, entry.who.as_str()) == (0, WHO) && matches!(entry.order, Order::EmergencyStop { .. })
+    is_by_coordinators(entry) && matches!(entry.order, Order::EmergencyStop { .. })
 }
 
 /// That of its stop.
-pub fn note(at: ClusterTime, restored_to: ClusterTime) -> String {
-    format!(
-        "restored from a backup that ends {} s earlier; later orders, enrolments and revocations are undone",
-        at.ms().saturating_sub(restored_to.ms()) / 1000
-    )
+pub fn note(at: ClusterTime, restored_to: ClusterTime, format: Format) -> String {
+    let undone = if format >= Format::V6 {
+        "orders are undone, but no enrolment"
+    } else {
+        "orders, enrolments and revocations are undone"
+    };
+    let seconds = at.ms().saturating_sub(restored_to.ms()) / 1000;
+    format!("restored from a backup that ends {seconds} s earlier; later {undone}")
 }
 
 pub fn revoke_again(state: &mut State, version: u64, at: ClusterTime, tokens: &[u64]) {

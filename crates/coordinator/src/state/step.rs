@@ -78,7 +78,7 @@ pub fn date_all(
         let is = date(entry.version, entry.at);
         let mut ends = cluster.catalogue.undone().iter().map(|it| ClusterTime(it.start.start_ms() * 1000));
         if let Some(ends) = ends.next_back().filter(|_| restore::is_stop(entry)) {
-            entry.note = restore::note(is, ends);
+            entry.note = restore::note(is, ends, state.format);
         }
         entry.at = is;
     }

@@ -195,7 +195,8 @@ impl Run {
         self.told.audit.push(STOP);
         self.cluster.restore(&backup, &[one, other]);
         self.cluster.start_members();
-        self.cluster.restored(self.highest_version);
+        let restored = self.cluster.restored(self.highest_version);
+        self.cluster.end_recovery(&restored);
         for _ in 0..self.rng.random_range(0..3) {
             self.take(Step::Order);
         }

@@ -1,12 +1,15 @@
 //! A scripted gateway's disk. It does every job at once, and each feeder has one reading a window.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use nordlicht_core::catalogue::{DiskStamp, File, FileId, Holes, LogMark, Remains, Seal};
 use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::recovery::{Holding, RecoveryMessage, Rolls};
 use nordlicht_core::message::sealed::{
     ArchiveWork, CopyJob, Jobs, Memo, MemoId, Progress, SealJob, SealedMessage, Survey,
 };
+use nordlicht_core::{ClusterTime, Roster};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::world::WALL_US;
@@ -55,6 +58,9 @@ pub struct Disk {
     /// By their histories.
     pub memos: BTreeMap<u64, Memo>,
     saved_memo: Option<MemoId>,
+    pub roster: Option<Arc<Roster>>,
+    /// The version of the cluster's roster whose print it has been told since its start.
+    told: Option<u64>,
     /// All that it has ever owned or copied.
     pub feeders: BTreeSet<FeederId>,
     pub trimmed: Window,
@@ -67,6 +73,7 @@ impl Disk {
     pub fn boot(&mut self, boot: u64) {
         (self.stamp, self.log_found) = (DiskStamp { boot, ..DiskStamp::default() }, self.log_saved);
         self.unrecorded.clear();
+        self.told = None;
         self.had_log = !self.feeders.is_empty();
     }
 
@@ -76,6 +83,38 @@ impl Disk {
         (report.stamp, report.log.found, report.log.saved) = (self.stamp, vec![found], saved);
         report.log_from = self.trimmed;
         self.feeders.extend(report.owned.iter().map(|it| it.feeder));
+    }
+
+    /// What it tells the coordinators while it works by this `roster`.
+    pub fn offer(&self, roster: &Roster, readings_until: ClusterTime) -> Option<RecoveryMessage> {
+        let holding = Holding {
+            roster: self.roster.as_ref().map(|it| it.summary()),
+            readings_until,
+            disk_counts: true,
+        };
+        (self.told != Some(roster.version))
+            .then_some(RecoveryMessage::Holds { version: roster.version, holding })
+    }
+
+    pub fn on_recovery_message(
+        &mut self,
+        message: RecoveryMessage,
+        roster: &Arc<Roster>,
+    ) -> Option<RecoveryMessage> {
+        match message {
+            RecoveryMessage::Standing { version, print: Some(_) }
+                if version == roster.version && roster.is_whole() =>
+            {
+                self.told = Some(version);
+                self.roster =
+                    Some(self.roster.take().filter(|own| !roster.extends(own)).unwrap_or(roster.clone()));
+                None
+            }
+            RecoveryMessage::AskRolls { print, first, revisions } => {
+                Rolls::of(self.roster.as_ref()?, print, first, &revisions).map(RecoveryMessage::Rolls)
+            }
+            _ => None,
+        }
     }
 
     pub fn set_aside(&mut self, id: FileId) {

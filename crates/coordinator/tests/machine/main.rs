@@ -17,6 +17,7 @@ mod partners;
 mod placement;
 mod precedence;
 mod products;
+mod recovery;
 mod removals;
 mod rest;
 mod restores;

@@ -20,7 +20,7 @@ fn lost(world: &World) -> Vec<Range<Window>> {
     catalogue(world).named_losses().map(|loss| loss.windows.clone()).collect()
 }
 
-fn give_new_disk(world: &mut World, index: u16) {
+pub fn give_new_disk(world: &mut World, index: u16) {
     let mut disk = Disk::default();
     disk.silent_from = Some(Window(0));
     world.disks.insert(index, disk);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
 use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount, settled_before};
-use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Outbox, Role};
 use nordlicht_wire::Window;
@@ -69,68 +69,6 @@ fn remove(world: &mut World, index: u16) {
 
 fn unknown(world: &World) -> Vec<u16> {
     catalogue(world).unknown_logs().map(|(gateway, _)| gateway).collect()
-}
-
-#[test]
-fn the_feeders_of_undone_enrolments_are_known_through_further_restores_and_no_others_are_doubted() {
-    let mut world = world(3, Limits::default());
-    enrol(&mut world, &[Row::Enrol { device: 900_000, feeder: 7, region: None }]).unwrap();
-    let backup = Backup::of(&mut world);
-    let rows = [
-        Row::Move { device: 0, feeder: 3, region: None },
-        Row::Enrol { device: 900_001, feeder: 12, region: Some(1) },
-    ];
-    enrol(&mut world, &rows).unwrap();
-    world.run(20_000);
-    let found = |world: &World| {
-        let all = catalogue(world).recalled.miscounts(&backup.after()).cloned().collect::<Vec<_>>();
-        Vec::from_iter(all.into_iter().map(|it| (it.feeders, it.regions, it.reseated)))
-    };
-    let undone = [([0, 3, 12].into(), [0, 1].into(), [0].into())];
-    for _ in 0..2 {
-        backup.restore(&mut world, &[]);
-        assert_eq!(found(&world), undone);
-        let now = ClusterTime(WALL_US + world.now).window();
-        assert_eq!(catalogue(&world).recalled.miscounts(&(now..Window::NEVER)).count(), 0);
-    }
-    // The memo of a history that was restored has it too, once many starts have pushed the first one out.
-    world.disks.values_mut().for_each(|disk| disk.memos = disk.memos.pop_last().into_iter().collect());
-    backup.restore(&mut world, &[]);
-    assert_eq!(found(&world), undone);
-    // A later backup has it, and needs no memo.
-    let later = Backup::of(&mut world);
-    world.disks.values_mut().for_each(|disk| disk.memos.clear());
-    later.restore(&mut world, &[]);
-    assert_eq!(found(&world), undone);
-}
-
-#[test]
-fn a_resume_brings_back_the_headcounts_of_the_undone_time_unless_a_memo_may_be_missing() {
-    for (restores, loses_a_disk, is_recounted) in [(1, false, true), (1, true, false), (2, false, false)] {
-        let mut world = world(3, Limits::default());
-        let backup = Backup::of(&mut world);
-        let before = world.roster().feeders()[7].open();
-        enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
-        world.run(20_000);
-        world.disks.retain(|gateway, _| *gateway > 0 || !loses_a_disk);
-        (0..restores).for_each(|_| backup.restore(&mut world, &[]));
-        world.order(Order::EmergencyStop { stop: false }).unwrap();
-        world.run(1000);
-        let (undone, then) = (catalogue(&world).undone()[0].clone(), backup.after().start);
-        enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
-        world.run(1000);
-        for roster in [world.roster(), world.members[&Role::Aggregator.node(0)].roster().unwrap()] {
-            let counts = [undone.start, then, undone.end, Window::NEVER.minus(1)]
-                .map(|it| roster.feeders()[7].enrolled(it));
-            assert_eq!(counts.map(|it| it - before), [0, 2 * u32::from(is_recounted), 0, 2]);
-            assert!(
-                catalogue(&world)
-                    .recalled
-                    .miscounts(&undone)
-                    .all(|it| it.is_recounted(roster) == is_recounted)
-            );
-        }
-    }
 }
 
 #[test]
@@ -198,7 +136,8 @@ fn a_restore_that_undoes_nothing_doubts_nothing() {
     enrol(&mut world, &[Row::Move { device: 0, feeder: 3, region: None }]).unwrap();
     Backup::of(&mut world).restore(&mut world, &[]);
     let recalled = &catalogue(&world).recalled;
-    assert!(recalled.miscounts.is_empty() && recalled.left.is_empty() && !recalled.has_archive);
+    assert_eq!(recalled.miscounts(&(Window(0)..Window::NEVER)).count(), 0);
+    assert!(recalled.left.is_empty() && !recalled.has_archive);
     assert_eq!((unknown(&world), &catalogue(&world).losses), (vec![], &vec![]));
 }
 
@@ -317,7 +256,9 @@ fn an_enrolment_at_a_tentative_time_waits_for_the_gateways_and_doubts_what_it_ma
     assert!(from > ClusterTime(WALL_US + world.saved_until).window());
     world.devices = Devices::Running;
     world.run(2000);
-    let [Miscount { windows, feeders, .. }] = &catalogue(&world).recalled.miscounts[..] else { panic!() };
+    let all_time = Window(0)..Window::NEVER;
+    let miscounts = Vec::from_iter(catalogue(&world).recalled.miscounts(&all_time));
+    let [Miscount { windows, feeders, .. }] = miscounts[..] else { panic!() };
     assert!(windows.start == from && windows.end < Window::NEVER && *feeders == BTreeSet::from([7]));
 }
 
@@ -366,21 +307,6 @@ fn a_rebuilt_cluster_has_every_region_of_its_roster_though_its_settings_are_olde
     let settings = founding(3, 2, 12, 2).settings.clone();
     let world = World::start(Arc::new(Founding { settings, ..Founding::clone(&founding(3, 2, 12, 3)) }));
     assert_eq!((world.map().settings.regions.len(), &world.map().owners(2).serving[..]), (3, &[0][..]));
-}
-
-#[test]
-fn an_undone_revocation_reseats_a_device_only_if_a_seat_was_given_after_it() {
-    for is_reinstated in [true, false] {
-        let mut world = world(3, Limits::default());
-        let backup = Backup::of(&mut world);
-        enrol(&mut world, &[Row::Revoke { device: 0 }]).unwrap();
-        if is_reinstated {
-            enrol(&mut world, &[Row::Reinstate { device: 0, feeder: 5, region: None }]).unwrap();
-        }
-        world.run(20_000);
-        backup.restore(&mut world, &[]);
-        assert_eq!(catalogue(&world).recalled.miscounts[0].reseated.contains(&0), is_reinstated);
-    }
 }
 
 #[test]
@@ -576,30 +502,6 @@ fn a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_
 }
 
 #[test]
-fn a_memo_of_any_age_shows_that_a_restore_has_undone_no_enrolment() {
-    for has_memos in [true, false] {
-        let mut world = world(3, Limits::default());
-        let backup = Backup::of(&mut world);
-        world.disks.values_mut().for_each(|disk| disk.memos.retain(|_, _| has_memos));
-        backup.restore(&mut world, &[]);
-        world.order(Order::EmergencyStop { stop: false }).unwrap();
-        world.run(1000);
-        assert_eq!(catalogue(&world).recalled.tells_of(&catalogue(&world).undone()[0]), has_memos);
-    }
-}
-
-#[test]
-fn a_leader_that_has_not_read_the_memos_asks_for_them() {
-    let mut world = world(3, Limits::default());
-    Backup::of(&mut world).restore(&mut world, &[]);
-    (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
-    world.run(10_000);
-    world.order(Order::EmergencyStop { stop: false }).unwrap();
-    world.run(1000);
-    assert!(catalogue(&world).recalled.tells_of(&catalogue(&world).undone()[0]));
-}
-
-#[test]
 fn a_disk_that_was_lost_at_one_restore_and_refilled_makes_no_loss_at_the_next() {
     let mut world = world(3, Limits::default());
     for lost in [0, 1] {
@@ -610,67 +512,4 @@ fn a_disk_that_was_lost_at_one_restore_and_refilled_makes_no_loss_at_the_next() 
         world.run(30_000);
     }
     assert_eq!((catalogue(&world).undone().len(), &catalogue(&world).losses[..]), (2, &[][..]));
-}
-
-#[test]
-fn undone_enrolments_are_repeated_only_in_their_order() {
-    let mut world = world(3, Limits::default());
-    let backup = Backup::of(&mut world);
-    for device in [900_001, 900_002] {
-        enrol_unforced(&mut world, &[device], 7).unwrap();
-    }
-    world.run(1000);
-    backup.restore(&mut world, &[]);
-    assert!(matches!(enrol_unforced(&mut world, &[900_002], 7), Err(Refusal::NeedsForce(_))));
-    for (device, feeder) in [(900_003, 8), (900_001, 7), (900_002, 7), (900_004, 7)] {
-        enrol_unforced(&mut world, &[device], feeder).unwrap();
-    }
-}
-
-fn enrol_unforced(world: &mut World, devices: &[u32], feeder: u16) -> Result<Reply, Refusal> {
-    world.run(1000);
-    let rows = Vec::from_iter(devices.iter().map(|&device| Row::Enrol { device, feeder, region: None }));
-    let order = stage(world, world.now, &rows);
-    world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() })
-}
-
-#[test]
-fn force_gives_away_no_more_seats_of_an_undone_enrolment_than_it_takes() {
-    let mut world = world(3, Limits::default());
-    let backup = Backup::of(&mut world);
-    enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
-    world.run(1000);
-    backup.restore(&mut world, &[]);
-    enrol(&mut world, &[Row::Enrol { device: 900_001, feeder: 7, region: None }]).unwrap();
-    assert!(matches!(enrol_unforced(&mut world, &[900_003], 7), Err(Refusal::NeedsForce(_))));
-    for (device, feeder) in [(900_003, 8), (900_002, 7), (900_004, 7)] {
-        enrol_unforced(&mut world, &[device], feeder).unwrap();
-    }
-}
-
-#[test]
-fn without_memos_or_an_archive_every_enrolment_needs_force_until_the_resume() {
-    let mut world = world(3, Limits::default());
-    let backup = Backup::of(&mut world);
-    world.disks.clear();
-    backup.restore(&mut world, &[]);
-    enrol(&mut world, &[Row::Enrol { device: 900_001, feeder: 7, region: None }]).unwrap();
-    assert!(world.state.has_untold_seatings());
-    world.order(Order::EmergencyStop { stop: false }).unwrap();
-    assert!(!world.state.has_untold_seatings());
-}
-
-#[test]
-fn the_refusal_of_a_new_region_also_tells_of_the_undone_seats_that_force_would_give_away() {
-    let mut world = world(3, Limits::default());
-    let backup = Backup::of(&mut world);
-    let rows = |device| [Row::Enrol { device, feeder: 12, region: Some(3) }];
-    enrol(&mut world, &rows(900_001)).unwrap();
-    world.run(1000);
-    backup.restore(&mut world, &[]);
-    let order = stage(&mut world, 1, &rows(900_002));
-    let reply =
-        world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() });
-    let Err(Refusal::NeedsForce(why)) = reply else { panic!("{reply:?}") };
-    assert!(why.contains("make region 3") && why.contains("a restore has undone"), "{why}");
 }

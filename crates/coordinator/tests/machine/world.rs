@@ -13,6 +13,7 @@ use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal,
 use nordlicht_core::message::member::{
     FeederReport, GatewayReport, Gathered, MemberMessage, Report, Waiting,
 };
+use nordlicht_core::message::recovery::ArchiveAnswer;
 use nordlicht_core::message::roster::EnrolmentMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
@@ -116,6 +117,7 @@ pub struct World {
     pub thresholds: Thresholds,
     /// The archive's manifest follows the catalogue.
     pub keeps_records: bool,
+    pub archived_roster: ArchiveAnswer<Arc<Roster>>,
     copied_at: Vec<u64>,
 }
 
@@ -154,6 +156,7 @@ impl World {
             marks: Default::default(),
             disks: BTreeMap::new(),
             keeps_records: true,
+            archived_roster: ArchiveAnswer::Empty,
             thresholds,
         };
         founding.nodes.keys().for_each(|&node| world.boot(node));
@@ -290,6 +293,15 @@ impl World {
                     ..self.folders.get(&node).copied().unwrap_or_default()
                 });
                 member.tick(now, &mut out);
+                let disk = self.disks.get(&node.index).filter(|_| node.role == Role::Gateway);
+                if let Some(offer) = disk
+                    .zip(member.roster())
+                    .and_then(|(disk, roster)| disk.offer(roster, member.saved_until()))
+                {
+                    (0..3).for_each(|it| {
+                        out.send(Role::Coordinator.node(it), Message::Recovery(offer.clone()))
+                    });
+                }
                 if let Some(map) = member.map().filter(|_| {
                     node.role == Role::Gateway && member.report_due(now) && self.unreporting != Some(node)
                 }) {
@@ -399,9 +411,14 @@ impl World {
                     }
                     replies.send(from, Message::Sealed(answer));
                 }
-                (Some(_), _, Message::Sealed(SealedMessage::AskInventory)) => {
-                    let inventory = self.disks.entry(to.index).or_default().on_jobs(Default::default());
-                    replies.send(from, Message::Sealed(inventory));
+                (Some(member), _, Message::Recovery(message)) => {
+                    let answer = match (to.role, member.roster().cloned()) {
+                        (Role::Gateway, Some(roster)) => {
+                            self.disks.entry(to.index).or_default().on_recovery_message(message, &roster)
+                        }
+                        _ => self.archived_roster.answer(message),
+                    };
+                    answer.into_iter().for_each(|answer| replies.send(from, Message::Recovery(answer)));
                 }
                 (Some(_), _, Message::Admin(AdminMessage::Reply { reply, .. })) => self.replies.push(reply),
                 (_, Some(coordinator), message)

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::recovery::AWAITED;
 use super::{Catalogue, FileId, Loss};
 use crate::ranges::overlap;
 use crate::{ClusterTime, Roster};
@@ -44,7 +45,7 @@ pub struct ListNews {
     pub whole: Vec<String>,
 }
 
-/// In `windows`, other devices were enrolled than the roster says. One without feeders says that the memos know of none.
+/// In `windows`, other devices were enrolled than the roster says. One without feeders says that the roster is right for them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Miscount {
     pub windows: Range<Window>,
@@ -95,13 +96,13 @@ impl Recalled {
         self.miscounts.iter().filter(move |it| overlap(&it.windows, windows) && !it.feeders.is_empty())
     }
 
-    /// Whether memos have told which enrolments were made in this undone time.
+    /// Whether it is settled which enrolments were made in this undone time.
     pub fn tells_of(&self, undone: &Range<Window>) -> bool {
         self.covers(&Miscount { windows: undone.clone(), ..Miscount::default() })
     }
 
     fn covers(&self, new: &Miscount) -> bool {
-        self.miscounts.iter().any(|old| {
+        self.miscounts.iter().filter(|old| old.windows.end != AWAITED).any(|old| {
             (old.windows.start <= new.windows.start && new.windows.end <= old.windows.end)
                 && old.feeders.is_superset(&new.feeders)
                 && old.regions.is_superset(&new.regions)

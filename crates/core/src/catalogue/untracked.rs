@@ -7,6 +7,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
+use super::recovery::AWAITED;
 use super::{Catalogue, FormerLog, Recalled, SPAN_WINDOWS, Tenure, Unvouched};
 use crate::ClusterTime;
 use crate::ranges::{hull, overlap};
@@ -60,7 +61,7 @@ impl Untracked {
 }
 
 /// The oldest window that may get a reading after a backup that `ends` then.
-fn open_from(ends: Window) -> Window {
+pub(super) fn open_from(ends: Window) -> Window {
     ends.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
 }
 
@@ -106,6 +107,7 @@ impl Catalogue {
         undone.iter_mut().filter(|it| it.end == Window::NEVER).for_each(|it| it.end = end);
         let all = logs.values_mut().chain(lost.values_mut().map(|it| &mut it.0));
         let miscounts = Arc::make_mut(&mut self.recalled).miscounts.iter_mut().map(|it| &mut it.windows);
+        let miscounts = miscounts.filter(|it| it.end != AWAITED);
         self.unasked.iter_mut().filter(|it| it.start < it.end).for_each(|it| it.end = at.window());
         let unvouched =
             self.unvouched.iter_mut().map(|it| &mut it.windows).filter(|it| it.end == Window::NEVER);

@@ -1,4 +1,4 @@
-//! Keeps a node's map up to date, and the seat tables of the feeders that it serves.
+//! Keeps a node's map up to date, and the seat tables that it needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use crate::message::member::MemberMessage;
 use crate::message::roster::{RosterQuestion, SEATS_IN_AN_ANSWER};
 use crate::products::Amendment;
 use crate::roster::SeatTable;
-use crate::{Message, Mono, NodeId, Outbox, Placement, Role};
+use crate::{Message, Mono, NodeId, Outbox, Placement, Role, Roster};
 
 /// An unanswered fetch is repeated after this, at the next coordinator.
 const RETRY: Duration = Duration::from_millis(150);
@@ -46,6 +46,8 @@ pub struct Fetcher {
     guests: BTreeMap<FeederId, Mono>,
     /// The tables that it needs, and lacks or has outdated.
     missing: BTreeSet<FeederId>,
+    /// A roster from the node's disk, until there is a map to put its tables into.
+    saved: Option<Arc<Roster>>,
     last_tick: Mono,
 }
 
@@ -65,6 +67,7 @@ impl Fetcher {
             asked: None,
             guests,
             missing,
+            saved: None,
             last_tick,
         }
     }
@@ -96,6 +99,16 @@ impl Fetcher {
             }
         }
         self.current = Some(new);
+        self.saved.take().into_iter().for_each(|saved| self.take_tables_of(saved));
+    }
+
+    pub fn take_tables_of(&mut self, saved: Arc<Roster>) {
+        if self.current.is_none() {
+            self.saved = Some(saved);
+            return;
+        }
+        let tables = self.missing.iter().filter_map(|feeder| Some((*feeder, saved.table(*feeder)?.clone())));
+        self.on_tables(tables.collect());
     }
 
     pub fn on_tables(&mut self, tables: Vec<(FeederId, Arc<SeatTable>)>) {
@@ -188,10 +201,10 @@ impl Fetcher {
     }
 }
 
-/// A feeder's copy has its table too, so that it need not wait for it when it takes over.
+/// A gateway has all tables, since it keeps the whole roster for a restore.
 fn serves(node: NodeId, placement: &Placement) -> bool {
     match node.role {
-        Role::Gateway => [placement.owner, placement.copy].contains(&node.index),
+        Role::Gateway => true,
         Role::Relay => placement.relays.contains(&node.index),
         _ => false,
     }
@@ -200,7 +213,7 @@ fn serves(node: NodeId, placement: &Placement) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterMap, Roster, Settings};
+    use crate::{ClusterMap, Settings};
 
     #[test]
     fn a_question_for_tables_is_repeated_ever_more_rarely() {

@@ -13,6 +13,7 @@ pub mod member;
 pub mod packed;
 pub mod power;
 pub mod query;
+pub mod recovery;
 pub mod roster;
 pub mod sealed;
 pub mod windows;
@@ -35,6 +36,7 @@ pub enum Message {
     Power(power::PowerMessage),
     Enrolment(roster::EnrolmentMessage),
     Census(census::CensusMessage),
+    Recovery(recovery::RecoveryMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +62,7 @@ impl Message {
             Self::Enrolment(_) => Lane::Urgent,
             Self::Lease(_) => Lane::Urgent,
             Self::Census(message) => message.lane(),
+            Self::Recovery(message) => message.lane(),
             Self::Copy(_)
             | Self::Windows(_)
             | Self::Query(_)

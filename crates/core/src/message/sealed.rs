@@ -4,13 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Seat, Window};
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{
     ArchiveStock, Comparison, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Undone, Update,
 };
-use crate::roster::Seatings;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
@@ -57,41 +56,23 @@ pub enum SealedMessage {
     /// The archive had a manifest with this version of the settings before the sender wrote any.
     ArchiveHad(u64),
     Catalogue(Box<Update>),
-    /// The leader to each gateway, after a restore has undone moves: what do you have of each feeder's seats from this
-    /// one on? It comes before the jobs that say the gateway is checked, and is repeated until all have answered.
-    /// It is empty for one that has.
-    AskFilled(Vec<Seat>),
-    Filled(Filled),
-    /// Then, what the devices on these seats have had saved on others.
-    /// Each seat that a device is back on is named, with no windows if need be.
-    FilledElsewhere(Arc<Filled>),
-    /// In each round: a gateway that has not answered may have more of those devices' readings from before this window.
-    MayBeFilled(Window),
+    /// Release 0.5.1 used the retired kinds for enrolments that a restore had undone.
+    Retired1(Retired),
+    Retired2(Retired),
+    Retired3(Retired),
+    Retired4(Retired),
     /// Before jobs that have any: the [`SealJob::makes_up`] of each.
     MakeUp(Vec<(FileId, Seal)>),
-    /// The leader to a gateway that an earlier one has checked, for the memos in its `Inventory`.
-    AskInventory,
-    /// Before each `ArchiveStock` that may begin an audit: the enrolments that the archive's rosters have.
-    ArchiveSeatings(Arc<Seatings>),
-    /// Before `FilledElsewhere`, if a memo had no room for all moves.
-    UnnamedMoves(Arc<UnnamedMoves>),
+    Retired5(Retired),
+    Retired6(Retired),
+    Retired7(Retired),
     /// Aggregator to coordinator, every second while it has something to tell.
     Comparison(Comparison),
 }
 
-/// What is known of undone moves whose seats are not.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct UnnamedMoves {
-    /// Those that the devices may have left.
-    pub feeders: Vec<FeederId>,
-    /// They had all left by this window.
-    pub left_by: Window,
-    /// The windows in which any has a reading on its new seat, as [`crate::ranges::merged`] makes them.
-    pub filled: Vec<(Window, Window)>,
-}
-
-/// Seats, each with a stretch of windows that all have a reading.
-pub type Filled = Vec<(Seat, Range<Window>)>;
+/// Keeps the place of a kind of message that is no longer sent. One that arrives is dropped, as any that doesn't decode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Retired {}
 
 /// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

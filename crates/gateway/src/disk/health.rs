@@ -44,6 +44,8 @@ pub enum Trouble {
     /// The log is ahead of a tentative time, which after a restore goes on from the backup's.
     TimeIsBehind,
     LogIsAhead,
+    /// See [`crate::saved_roster::Standing::Foreign`].
+    ForeignRoster,
 }
 
 impl Trouble {
@@ -61,6 +63,10 @@ impl Trouble {
             Self::TimeIsBehind => {
                 "the log is later than the cluster's tentative time, so its copies count only once a device is \
                  heard; keep this folder"
+            }
+            Self::ForeignRoster => {
+                "the saved roster has enrolments that the cluster's lacks, so the log's readings could go to other \
+                 devices, and this gateway serves none; set its folder aside, and start it on an empty one"
             }
             Self::LogIsAhead => {
                 "the log was trimmed by a clock that was ahead, and would drop new readings; start on an empty folder"

@@ -5,6 +5,7 @@ pub mod lacking;
 pub(crate) mod log;
 pub mod recall;
 mod recount;
+pub mod roster;
 pub mod sealed;
 
 use std::collections::BTreeMap;

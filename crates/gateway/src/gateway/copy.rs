@@ -18,6 +18,10 @@ use crate::replication::offers::Scope;
 /// How far the clock of the coordinator that orders a sealing may be ahead of this one.
 const AHEAD_WINDOWS: u64 = 10;
 
+fn parse(blocks: impl IntoIterator<Item = Bytes>) -> Option<Vec<Block>> {
+    blocks.into_iter().map(|bytes| Block::parse(bytes).ok()).collect()
+}
+
 impl Gateway {
     pub(super) fn on_copy_message(
         &mut self,
@@ -85,14 +89,16 @@ impl Gateway {
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
         batches.iter().for_each(|it| self.feeders.of(it.feeder).catching_up.on_batch(now, boot, it));
         for batch in batches {
+            let blocks = parse(batch.blocks.iter().cloned())?;
+            let has_roster = blocks.iter().all(|block| self.has_roster_for(block));
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(batch.feeder));
             let Feeder { cutoff, unshared, .. } = self.feeders.of(batch.feeder);
-            if !cutoff.admits(now, ([owner, self.me.index], batch.epoch), placed) {
+            if !cutoff.admits(now, ([owner, self.me.index], batch.epoch), placed) || !has_roster {
                 refused.push(batch.feeder);
                 continue;
             }
             let newest_owner = unshared.on_batch(now, owner, &batch);
-            let Batch { feeder, blocks, marks, complete_from, .. } = batch;
+            let Batch { feeder, marks, complete_from, .. } = batch;
             self.save_blocks(now, owner, blocks, false)?;
             let (Feeder { ledger, unshared, .. }, uniting) =
                 (self.feeders.of(feeder), self.log.uniting(feeder));
@@ -123,13 +129,12 @@ impl Gateway {
         &mut self,
         now: Mono,
         sender: u16,
-        blocks: Vec<Bytes>,
+        blocks: Vec<Block>,
         fetched: bool,
     ) -> Option<Vec<(FeederId, u32)>> {
         let time = self.member.time(now).filter(|_| self.view.is_some() && !self.log.is_behind())?;
         let mut saved = Vec::with_capacity(blocks.len());
-        for bytes in blocks {
-            let block = Block::parse(bytes).ok()?;
+        for block in blocks {
             saved.push((block.feeder(), block.readings()));
             // The log would drop it. But a commit that is confirmed is acked, and what both ledgers list is published.
             match block.windows().start < self.log.state.trimmed {
@@ -226,7 +231,10 @@ impl Gateway {
         next: Option<u64>,
         out: &mut Outbox,
     ) {
-        let Some(saved) = self.save_blocks(now, source, blocks, true) else { return };
+        let blocks = parse(blocks).filter(|blocks| blocks.iter().all(|block| self.has_roster_for(block)));
+        let Some(saved) = blocks.and_then(|blocks| self.save_blocks(now, source, blocks, true)) else {
+            return;
+        };
         let readings = saved.iter().map(|it| u64::from(it.1)).sum();
         self.counters.blocks_fetched += saved.len() as u64;
         self.counters.readings_fetched += readings;
@@ -270,7 +278,7 @@ impl Gateway {
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
-        if self.log.has_room_for_repairs() {
+        if self.log.has_room_for_repairs() && self.saved_roster.fits() {
             // After damage, a ledger may list readings that the log has lost.
             let sound = |feeder| self.feeders.get(feeder).filter(|_| self.log.state.damaged == 0);
             let held = |feeder, span| sound(feeder).map_or(&[][..], |it| it.ledger.blocks(span));

@@ -2,18 +2,17 @@
 
 use nordlicht_core::message::copy::{Batch, Comparison};
 use nordlicht_core::message::roster::vouched_until;
-use nordlicht_core::{ClusterTime, Mono, Outbox};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_core::{Mono, Outbox};
+use nordlicht_store::Block;
+use nordlicht_wire::FeederId;
 
 use super::Gateway;
-use crate::intake::admission::LIVE_MS;
 
 impl Gateway {
     /// Takes the coordinators' word, and answers their notices.
     pub(super) fn follow_enrolments(&mut self, now: Mono, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
-        let is_followed = self.member.roster().is_some_and(|newest| std::sync::Arc::ptr_eq(newest, roster));
-        if is_followed && self.member.has_its_tables() && self.seating.to_enrol.is_empty() {
+        if self.saved_roster.has_saved(roster.version) && self.seating.to_enrol.is_empty() {
             self.seating.vouching.on_roster(roster.version);
         }
         self.seating.vouching.tick(now, self.me, map, out);
@@ -25,16 +24,18 @@ impl Gateway {
         }
     }
 
-    /// Tells the intakes of [undone moves](crate::intake::seats::undone).
-    pub(super) fn follow_restore(&mut self, now: Mono, time: ClusterTime) {
-        let is_restored = self.view.as_ref().is_some_and(|(map, _)| map.settings.restored_to.is_some());
-        let awaited = (is_restored && !self.files.was_checked || self.seating.undone.is_asked(now))
-            .then(|| Window::of_ms(time.ms().saturating_sub(LIVE_MS)));
-        if self.seating.undone.is_due(awaited.is_some(), self.feeders.floor()) {
-            for owned in self.feeders.all_taking() {
-                owned.vouched.elsewhere = self.seating.undone.of(owned.feeder, awaited);
-            }
-        }
+    /// Whether the gateway may save a block from another: no seat of it is of an enrolment that the saved roster lacks.
+    pub(super) fn has_roster_for(&self, block: &Block) -> bool {
+        let Some((_, roster)) = self.view.as_ref().filter(|_| self.saved_roster.fits()) else { return false };
+        let seats = roster.table(block.feeder()).map_or(0, |table| table.seats() as usize);
+        let end_of = |(word, bits): (usize, u64)| 64 * (word + 1) - bits.leading_zeros() as usize;
+        // A restore under release 0.5 can have left readings on seats that no roster has.
+        let is_orphaned = || {
+            self.saved_roster.has_saved(roster.version)
+                && block.windows().end <= self.seating.vouching.confirmed_until()
+        };
+        block.planes().filter_map(|plane| plane.words().last()).all(|last| end_of(last) <= seats)
+            || is_orphaned()
     }
 
     /// The copy's part: what it can vouch for to the owner of these batches.
@@ -64,5 +65,46 @@ impl Gateway {
             seats.add_all(theirs);
         }
         owned.vouched.extend(answer.vouched_until, seats);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::message::recovery::RecoveryMessage;
+    use nordlicht_core::{ClusterMap, Role, Roster, Settings};
+    use nordlicht_store::{Encoder, Row};
+    use nordlicht_wire::{MasterKey, SeatId};
+
+    use super::*;
+    use crate::disk::roster::Saving;
+
+    /// Which of some seats of feeder 0 it would save readings of, if the cluster's roster has 70.
+    fn saveable(gateway: &mut Gateway) -> Vec<SeatId> {
+        let (settings, (nodes, placements, owners)) =
+            (Settings::new(1, Default::default()), Default::default());
+        let map = ClusterMap { version: 2, nodes, placements, owners, roster_version: 2, settings };
+        let newest = Roster::new(2, Roster::numbered(&[70], 1).feeders().to_vec());
+        gateway.view = Some((map.into(), gateway.saved_roster.in_use(&newest).clone()));
+        let block =
+            |seat| Encoder::default().encode(0, &[0, seat].map(|seat| Row { seat, ..Row::default() }));
+        [1, 63, 64, 65, 69, 70].into_iter().filter(|seat| gateway.has_roster_for(&block(*seat))).collect()
+    }
+
+    #[test]
+    fn a_copy_confirms_no_seat_beyond_its_saved_table_and_none_during_a_recovery() {
+        let (me, (feeders, log, mut out)) = (Role::Gateway.node(0), Default::default());
+        let gateway = &mut Gateway::new(me, Vec::new(), MasterKey([7; 32]), 0, feeders, log);
+        let saved = |seats| Saving::Saved(Arc::new(Roster::numbered(&[seats], 1)));
+        assert!(saveable(gateway).is_empty());
+        gateway.saved_roster.on_saving(Mono(0), 1, saved(65));
+        gateway.saved_roster.on_saving(Mono(0), 2, Saving::Failed);
+        assert_eq!(saveable(gateway), [1, 63, 64]);
+        gateway.saved_roster.on_saving(Mono(0), 2, saved(70));
+        assert_eq!(saveable(gateway), [1, 63, 64, 65, 69]);
+        let recovering = RecoveryMessage::Standing { version: 2, print: None };
+        gateway.saved_roster.on_message(Role::Coordinator.node(0), recovering, Some(2), &mut out);
+        assert!(saveable(gateway).is_empty());
     }
 }

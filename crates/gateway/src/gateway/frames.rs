@@ -100,7 +100,7 @@ impl Gateway {
         }
         let Some(owned) = self.feeders.taking(run.feeder) else { return false };
         owned.offered += run.frames.count() as u32;
-        if owned.table_revision.is_none() {
+        if owned.table_revision.is_none() || !self.saved_roster.fits() {
             self.counters.shed_not_ready += run.frames.count() as u64;
         } else if self.log.is_behind() || self.log.is_ahead(time) {
             self.counters.shed_disk_behind += run.frames.count() as u64;
@@ -213,10 +213,7 @@ impl Gateway {
             self.counters.rejected_unknown_seat += 1;
             return;
         };
-        if roll.table().is_none() {
-            self.member.want_table(seat.feeder);
-        }
-        let Some(table) = roll.table().or_else(|| self.seating.borrowed.table(seat.feeder)) else {
+        let Some(table) = roll.table() else {
             self.counters.shed_strays += 1;
             return;
         };

@@ -33,7 +33,7 @@ use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::disk::health::{DiskHealth, Trouble};
 use crate::disk::log::Log;
-use crate::disk::sealed::{Files, Task};
+use crate::disk::sealed::{Files, Outcome, Task};
 use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
 use crate::intake::pool::{MOST_WORKERS, Worker};
@@ -47,6 +47,7 @@ use crate::replication::formers::Formers;
 use crate::replication::offers::Offers;
 use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
+use crate::saved_roster::{SavedRoster, Standing};
 
 /// A swamped gateway waits for up to so many rounds until a feeder has a reading for each seat.
 const SWAMPED_ROUNDS: u64 = 4;
@@ -63,7 +64,8 @@ pub struct Gateway {
     master: MasterKeys,
     member: Member,
     live: LiveView,
-    /// The map and roster that the feeders' roles and intakes follow.
+    saved_roster: SavedRoster,
+    /// The map and roster that the feeders' roles and intakes follow. The roster has only saved tables.
     view: Option<(Arc<ClusterMap>, Arc<Roster>)>,
     feeders: Feeders,
     workers: Vec<Worker>,
@@ -112,6 +114,7 @@ impl Gateway {
             master: master.into(),
             member: Member::new(me, coordinators, boot).having_saved(saved_until, feeders.witnesses()),
             live: LiveView::new(),
+            saved_roster: SavedRoster::default(),
             view: None,
             feeders,
             workers: vec![Worker { unique: random as u64, ..Worker::default() }],
@@ -171,7 +174,16 @@ impl Gateway {
             (Role::Gateway, Message::Member(MemberMessage::AskRoster { version, question, .. })) => {
                 self.answer_about_seats(from, version, question, out)
             }
-            (Role::Gateway, Message::Member(MemberMessage::Roster { answer, .. })) => self.on_seats(answer),
+            (
+                Role::Gateway,
+                Message::Member(MemberMessage::Roster {
+                    answer: RosterAnswer::Histories(version, all), ..
+                }),
+            ) => self.seating.misseated.on_hints(version, all),
+            (Role::Coordinator, Message::Recovery(message)) => {
+                let newest = self.member.roster().map(|roster| roster.version);
+                self.saved_roster.on_message(from, message, newest, out);
+            }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
             (Role::Aggregator, Message::Power(PowerMessage::Repeat { region, windows })) => {
@@ -189,6 +201,7 @@ impl Gateway {
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.seating.vouching.on_message(from, message),
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
+            (Role::Gateway, Message::Query(_)) if !self.saved_roster.fits() => {}
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
             }
@@ -217,6 +230,12 @@ impl Gateway {
             }
             Done::Looked { works } => self.disk.on_looked(works),
             Done::Send(to, message) => out.send(to, message),
+            Done::Files(Outcome::LoadedRoster(found)) => {
+                self.saved_roster.on_loaded(now, found, &mut self.member)
+            }
+            Done::Files(Outcome::SavedRoster(version, saving)) => {
+                self.saved_roster.on_saving(now, version, saving)
+            }
             Done::Files(outcome) => self.files.on_outcome(now, outcome, out),
             Done::Compared { from, purpose, differing } => {
                 self.on_compared(now, from, purpose, &differing, out)
@@ -229,13 +248,13 @@ impl Gateway {
     /// `add_counters` completes a report with what only the driver knows.
     pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
         self.member.tick(now, out);
+        self.saved_roster.tick(now, &self.member, !self.files.stamp.unreadable, &mut self.files.tasks, out);
         let Some(time) = self.member.time(now) else { return };
         self.follow_map(now, time);
         if self.view.is_none() {
             return;
         }
         self.follow_enrolments(now, out);
-        self.follow_restore(now, time);
         if now >= self.rhythm.due {
             self.beat(now, time, out);
         }
@@ -350,7 +369,6 @@ impl Gateway {
         self.feeders.raise_floor(settled_before(time.window()));
         if self.rhythm.beats.is_multiple_of(BEATS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
-            self.borrow_tables(out);
             self.feeders.sweep(now);
         }
     }
@@ -359,7 +377,11 @@ impl Gateway {
         self.reads.extend(self.disk.beat(now));
         // Its files would have the cluster seal, and so drop, time that is yet to come.
         let unreadable = self.disk.is_unreadable() || self.log.state.unreadable;
-        let trouble = Trouble::of(unreadable, self.log.is_ahead(time), self.member.time_is_sure());
+        let trouble = Trouble::of(unreadable, self.log.is_ahead(time), self.member.time_is_sure()).or((self
+            .saved_roster
+            .standing
+            == Standing::Foreign)
+            .then_some(Trouble::ForeignRoster));
         self.files.stamp.unreadable = trouble.is_some();
         match (std::mem::replace(&mut self.disk.trouble, trouble), trouble) {
             (old, Some(new)) if old != trouble => tracing::error!("{}", new.advice()),

@@ -47,7 +47,7 @@ impl Gateway {
     }
 
     pub(super) fn make_offers(&mut self, now: Mono) {
-        let Some((map, _)) = &self.view else { return };
+        let Some((map, _)) = self.view.as_ref().filter(|_| self.saved_roster.fits()) else { return };
         let feeders = |to: u16, widest: Scope| {
             let is_covered = |(peer, scope)| peer == to && scope <= widest;
             let placed = self.feeders.iter().filter(|(id, _)| usize::from(*id) < map.placements.len());
@@ -69,6 +69,7 @@ impl Gateway {
 
     pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime) {
         let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
+        let roster = self.saved_roster.in_use(roster);
         if self.view.as_ref().is_some_and(|(old, was)| Arc::ptr_eq(old, map) && Arc::ptr_eq(was, roster)) {
             return;
         }

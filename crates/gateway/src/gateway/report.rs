@@ -1,6 +1,7 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
 use nordlicht_core::message::member::{FeederReport, GatewayReport, LogReport, Report};
+use nordlicht_core::message::recovery::ROSTER_IS_FOREIGN;
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
 
@@ -8,6 +9,7 @@ use super::Gateway;
 use crate::counters::Counters;
 use crate::feeder::{self, Feeder};
 use crate::replication::offers::Scope;
+use crate::saved_roster::Standing;
 
 /// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, or
 /// if it spends that share of the time uniting.
@@ -105,6 +107,7 @@ impl Gateway {
             ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_disk_unreadable", f64::from(u8::from(gateway.stamp.unreadable))),
+            (ROSTER_IS_FOREIGN, f64::from(u8::from(self.saved_roster.standing == Standing::Foreign))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),

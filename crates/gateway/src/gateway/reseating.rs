@@ -2,8 +2,8 @@
 
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{DETOURS_IN_A_MESSAGE, EnrolmentMessage, RosterAnswer, RosterQuestion};
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::Ack;
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{Ack, FeederId};
 
 use super::Gateway;
 use crate::intake::seats::misseated::{Round, hints};
@@ -42,7 +42,9 @@ impl Gateway {
         let coordinator = coordinators.get((turn + usize::from(self.me.index)) % coordinators.len().max(1));
         let mut asked = Vec::from_iter(coordinator.copied());
         if self.seating.misseated.asks_gateways(now) {
-            self.seating.misseated.on_hints(roster.version, hints(roster, devices.clone()));
+            self.seating
+                .misseated
+                .on_hints(roster.version, hints(roster, held_by(self.me, map), devices.clone()));
             asked.extend(map.with_role(Role::Gateway).map(|(node, _)| node).filter(|it| *it != self.me));
         }
         for to in asked {
@@ -54,18 +56,6 @@ impl Gateway {
         }
     }
 
-    pub(super) fn borrow_tables(&mut self, out: &mut Outbox) {
-        let Some((map, roster)) = &self.view else { return };
-        for (feeder, of_owner) in self.seating.borrowed.age(|feeder| roster.table(feeder).is_none()) {
-            let holder = map.placement(feeder).map(|it| if of_owner { it.owner } else { it.copy });
-            if let Some(holder) = holder.filter(|it| *it != self.me.index) {
-                let question = RosterQuestion::Tables(vec![feeder]);
-                let message = MemberMessage::AskRoster { id: 0, version: 0, question };
-                out.send(Role::Gateway.node(holder), Message::Member(message));
-            }
-        }
-    }
-
     /// Another gateway gets no answer from the coordinators.
     pub(super) fn answer_about_seats(
         &self,
@@ -74,26 +64,17 @@ impl Gateway {
         question: RosterQuestion,
         out: &mut Outbox,
     ) {
-        let Some(roster) = self.member.roster().filter(|roster| roster.version >= version) else { return };
-        let answer = match question {
-            RosterQuestion::Histories(devices) => RosterAnswer::Histories(version, hints(roster, devices)),
-            RosterQuestion::Tables(feeders) => {
-                let first = feeders.first().and_then(|it| Some((*it, roster.table(*it)?.clone())));
-                RosterAnswer::Tables(Vec::from_iter(first))
-            }
-            RosterQuestion::Seats(_) | RosterQuestion::History(_) => return,
-        };
-        out.send(to, Message::Member(MemberMessage::Roster { id: 0, answer }));
-    }
-
-    /// Such an answer.
-    pub(super) fn on_seats(&mut self, answer: RosterAnswer) {
-        match answer {
-            RosterAnswer::Histories(version, all) => self.seating.misseated.on_hints(version, all),
-            RosterAnswer::Tables(all) => {
-                all.into_iter().for_each(|(feeder, it)| self.seating.borrowed.on_table(feeder, it))
-            }
-            RosterAnswer::Seats(_) | RosterAnswer::History(_) => {}
+        if let Some((map, roster)) = self.view.as_ref().filter(|(_, roster)| roster.version >= version)
+            && let RosterQuestion::Histories(devices) = question
+        {
+            let answer = RosterAnswer::Histories(version, hints(roster, held_by(self.me, map), devices));
+            out.send(to, Message::Member(MemberMessage::Roster { id: 0, answer }));
         }
     }
+}
+
+/// The feeders of which a gateway is the owner or the copy. A search of all tables would hold up its readings.
+fn held_by(gateway: NodeId, map: &ClusterMap) -> impl Iterator<Item = FeederId> {
+    let all = (0..=FeederId::MAX).zip(&map.placements);
+    all.filter(move |(_, it)| [it.owner, it.copy].contains(&gateway.index)).map(|(feeder, _)| feeder)
 }

@@ -1,11 +1,11 @@
 //! Messages about sealed files.
 
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Mono, NodeId, Outbox, Role};
 
 use super::Gateway;
 use crate::disk::Read;
-use crate::intake::seats::undone::filled;
+use crate::saved_roster::Standing;
 
 impl Gateway {
     pub(super) fn on_sealed_message(
@@ -15,6 +15,10 @@ impl Gateway {
         message: SealedMessage,
         out: &mut Outbox,
     ) {
+        // The catalogue must not count a disk whose seats may be those of another roster.
+        if matches!(self.saved_roster.standing, Standing::Unknown | Standing::Foreign) {
+            return;
+        }
         match (from.role, message, self.member.time(now)) {
             (Role::Coordinator, SealedMessage::MakeUp(lost), _) => self.to_make_up = lost,
             (Role::Coordinator, SealedMessage::Jobs(mut jobs), Some(time)) => {
@@ -22,23 +26,6 @@ impl Gateway {
                     jobs.seals.iter_mut().filter(|it| it.id == id).for_each(|it| it.makes_up = Some(lost));
                 }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
-            }
-            (Role::Coordinator, SealedMessage::AskInventory, _) => self.files.take_inventory(now),
-            (Role::Coordinator, SealedMessage::AskFilled(firsts), _) => {
-                self.seating.undone.asked = Some(now);
-                if !firsts.is_empty() {
-                    let each = firsts
-                        .into_iter()
-                        .filter_map(|it| Some(filled(&self.feeders.get(it.feeder)?.ledger, it)));
-                    out.send(from, Message::Sealed(SealedMessage::Filled(each.flatten().collect())));
-                }
-            }
-            (Role::Coordinator, SealedMessage::FilledElsewhere(all), _) => self.seating.undone.on_told(&all),
-            (Role::Coordinator, SealedMessage::UnnamedMoves(moves), _) => {
-                self.seating.undone.on_unnamed(moves, |feeder| Some(&self.feeders.get(feeder)?.ledger))
-            }
-            (Role::Coordinator, SealedMessage::MayBeFilled(until), _) => {
-                self.seating.undone.doubted_until = until
             }
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });

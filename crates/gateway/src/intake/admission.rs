@@ -174,11 +174,7 @@ impl<'a> Admission<'a> {
             if is_seated && !self.vouched.covers(head.seat.index, head.window()) {
                 return shed(&mut counters.shed_roster_unsure);
             }
-            match self.vouched.elsewhere.may_have(head.seat.index, head.window()) {
-                _ if !is_seated => Some(Sort::Misseated),
-                Some(is_taken) => is_taken.then_some(Sort::Unwanted(Verdict::Refused(Refusal::Invalid))),
-                None => return shed(&mut counters.shed_roster_unsure),
-            }
+            (!is_seated).then_some(Sort::Misseated)
         } else {
             None
         };

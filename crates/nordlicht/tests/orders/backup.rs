@@ -118,7 +118,7 @@ fn page(cluster: &Cluster, device: u32, times: &Range<u64>) -> Option<ReadingPag
 }
 
 #[test]
-fn a_move_that_a_restore_has_undone_leaves_its_pages_and_windows_stale() {
+fn a_move_since_the_backup_holds_and_its_pages_and_windows_are_whole() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
     cluster.run(cluster.enrol("0,2,,move"));
@@ -128,41 +128,36 @@ fn a_move_that_a_restore_has_undone_leaves_its_pages_and_windows_stale() {
     });
     restore(&mut cluster, &backup);
     assert_starts_stopped(&mut cluster);
-    cluster.run("resume");
     let window = Window::of_ms(times.start);
-    let is_stale = |feeder| {
+    let whole = |feeder| {
         let windows = cluster.client().windows(Scope::Feeders, &[feeder], window..window.plus(1)).ok()?;
-        Some(windows.first()?.stale)
+        windows.into_iter().find(|it| !it.stale)
     };
-    eventually("the other feeders to be whole", || {
-        (!page(&cluster, 599, &times)?.stale && !is_stale(1)? && !is_stale(3)?).then_some(())
-    });
-    assert!(eventually("a page", || page(&cluster, 0, &times)).stale);
-    assert!([0, 2].into_iter().all(|feeder| eventually("a window", || is_stale(feeder))));
+    let [old, new] = [0, 2].map(|feeder| eventually("a whole window", || whole(feeder)).enrolled);
+    assert_eq!(new, old + 2);
+    let found = eventually("a whole page", || page(&cluster, 0, &times).filter(|it| !it.stale));
+    assert_eq!(Vec::from_iter(found.readings.iter().map(|it| it.feeder)), [2]);
+    assert!(cluster.audit().last().unwrap().contains("1 seat(s) given and 1 ended"));
 }
 
 #[test]
-fn no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone() {
+fn no_export_passes_for_whole_if_a_restore_has_found_no_roster() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
-    let memos = |cluster: &Cluster| {
-        let files = cluster.files(Role::Gateway.node(0)).into_iter();
-        Vec::from_iter(files.filter(|(name, _)| name.starts_with("memo-")))
-    };
-    let before = eventually("a memo", || Some(memos(&cluster)).filter(|it| !it.is_empty()));
     cluster.run(&format!("{} --force", cluster.enrol("1000000,4,2,")));
-    eventually("the next memo", || (memos(&cluster) != before).then_some(()));
     let window = eventually("the new region's window", || {
         let regions = cluster.client().regions().ok()?;
         regions.get(2).filter(|it| it.window.enrolled > 0).map(|it| it.window.window())
     });
     restore(&mut cluster, &backup);
+    // As the folders of release 0.5.1 are.
+    for gateway in cluster.nodes().into_iter().filter(|node| node.role == Role::Gateway) {
+        let files = cluster.files(gateway).into_iter().filter(|(name, _)| name != "roster").collect();
+        cluster.put_files(gateway, &files);
+    }
     assert_starts_stopped(&mut cluster);
+    cluster.await_status("the verdict", |status| status.roster_lost);
     cluster.run("resume");
-    let range = window..window.plus(1);
-    eventually("the memo", || {
-        cluster.client().placement_of(&range).ok().filter(|it| it.undone_regions == [2])
-    });
     // Its number goes to a feeder of another region.
     cluster.run(&format!("{} --force", cluster.enrol("1000001,4,0,")));
     eventually("the feeder", || {
@@ -171,7 +166,7 @@ fn no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone() {
     for what in ["readings", "windows --by region"] {
         let export =
             format!("export {what} --from {} --to {} --out all.csv", window.start_ms(), window.end_ms());
-        assert!(cluster.refused(&export).contains("a feeder of region 2 may be left out"));
+        assert!(cluster.refused(&export).contains("may be left out"));
         cluster.run(&format!("{export} --allow-missing"));
     }
 }

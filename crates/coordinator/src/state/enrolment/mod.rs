@@ -92,6 +92,7 @@ impl State {
 
     pub(super) fn queue_enrolment(&mut self, signed: Signed, upload: u64, parts: u32) {
         if !self.is_queued(signed.id)
+            && self.recovery().is_none()
             && self.enrolments.len() < MAX_QUEUED
             && !self.supersedes(&signed.order, signed.precondition.seen)
         {
@@ -107,7 +108,7 @@ impl State {
             // Its twin with or without force was before it in the queue.
             self.enrolments.pop_front();
         } else if unheard.is_empty() || queued.signed.precondition.force {
-            let old = self.cluster.as_ref().map(|it| it.roster.clone()).filter(|_| self.format >= Format::V5);
+            let old = self.cluster.as_ref().map(|it| it.roster.clone()).filter(|_| self.format == Format::V5);
             self.carry_out(index, at, queued.signed.clone(), false);
             if let Some((old, cluster)) = old.zip(self.cluster.as_ref()) {
                 self.additions.seams.note(&old, &cluster.roster);
@@ -181,16 +182,9 @@ pub fn enrol(
             }
             None => old.roll(feeder).cloned().unwrap_or_else(|| Roll::new(*region, Default::default())),
         });
-        let map = Arc::make_mut(&mut cluster.map);
-        cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
-        objections.extend(state.objection_to_seats(&old, &cluster.roster));
-        map.roster_version = map.version;
-        add_regions(&mut map.settings, draft.regions);
-        if state.format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {
-            // Their sizes were not known, and nothing has to be copied yet.
-            map.placements.clear();
-        }
-        placement::place_new_feeders(map, &cluster.roster, state.format);
+        let new = Roster::indexed(cluster.map.version, rolls.collect(), draft.index.clone());
+        objections.extend(state.additions.undone_seatings.objection(&old, &new));
+        replace_roster(cluster, new, draft.regions, state.format);
         // The restore's time is tentative, so windows after `from` may have been published before it.
         let is_undated = cluster.catalogue.undone().last().is_some_and(|undone| undone.end == Window::NEVER);
         if is_undated && cluster.catalogue.recalled.is_kept {
@@ -199,7 +193,7 @@ pub fn enrol(
             let miscount =
                 Miscount { windows: from..Window::NEVER, reseated: feeders.clone(), feeders, regions };
             let catalogue = Arc::make_mut(&mut cluster.catalogue);
-            catalogue.version = map.version;
+            catalogue.version = cluster.map.version;
             Arc::make_mut(&mut catalogue.recalled).add_miscount(miscount);
         }
     }
@@ -207,6 +201,18 @@ pub fn enrol(
         return Err(Refusal::NeedsForce(objections.join("; also, ")));
     }
     Ok((Reply::Enrolled { from, enrolled, moved, revoked, unchanged: draft.unchanged }, note))
+}
+
+/// Gives the cluster a `roster` that extends its own and has so many `regions`, and places what is new.
+pub fn replace_roster(cluster: &mut Cluster, roster: Roster, regions: usize, format: Format) {
+    let (old, map) = (std::mem::replace(&mut cluster.roster, roster.into()), Arc::make_mut(&mut cluster.map));
+    map.roster_version = cluster.roster.version;
+    add_regions(&mut map.settings, regions);
+    if format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {
+        // Their sizes were not known, and nothing has to be copied yet.
+        map.placements.clear();
+    }
+    placement::place_new_feeders(map, &cluster.roster, format);
 }
 
 /// Up to `count`. A new region has the first one's droop and arming.

@@ -43,19 +43,19 @@ const MOST_RESERVE_BYTES: u64 = 64 << 30;
 
 /// Lets one task of a kind be with the worker at a time.
 #[derive(Default)]
-struct TaskGate {
+pub(crate) struct TaskGate {
     is_taken: bool,
     next: Mono,
 }
 
 impl TaskGate {
-    fn take(&mut self, now: Mono) -> bool {
+    pub(crate) fn take(&mut self, now: Mono) -> bool {
         let is_free = !self.is_taken && now >= self.next;
         self.is_taken |= is_free;
         is_free
     }
 
-    fn end(&mut self, next: Mono) {
+    pub(crate) fn end(&mut self, next: Mono) {
         (self.is_taken, self.next) = (false, next);
     }
 }
@@ -86,7 +86,7 @@ pub struct Files {
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
     /// At some time since its start.
-    pub was_checked: bool,
+    was_checked: bool,
     had_log: bool,
     was_open_from: Option<Window>,
     space: Space,
@@ -220,7 +220,7 @@ impl Files {
     }
 
     /// It goes to the leader whose jobs came last.
-    pub fn take_inventory(&mut self, now: Mono) {
+    fn take_inventory(&mut self, now: Mono) {
         let known = self.checked.filter(|it| it.boot == self.stamp.boot).map_or(0, |it| it.lost_blocks);
         self.tasks.extend(self.listing.take(now).then_some(Task::List(known)));
     }
@@ -293,6 +293,7 @@ impl Files {
                 }
             }
             Outcome::SavedMemo(id) => self.memos.on_saved(now, id),
+            Outcome::LoadedRoster(_) | Outcome::SavedRoster(..) => unreachable!("the gateway takes these"),
             Outcome::BadObject(file) => self.bad_object = Some((file, now)),
             Outcome::Sealed(file, seal, damaged) => {
                 // A file that lacks a damaged block must not pass for one with other readings.

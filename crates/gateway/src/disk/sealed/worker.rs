@@ -8,17 +8,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{ArchiveJob, Memo, MemoId, SalvageJob, SealJob, Survey};
 use nordlicht_core::ranges::overlap;
+use nordlicht_core::roster::Print;
+use nordlicht_core::{Mono, Roster};
 use nordlicht_store::{
     Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use super::memos;
+use crate::disk::roster::{RosterFile, Saving};
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
 
@@ -28,6 +30,9 @@ pub enum Task {
     /// The catalogue knows of so many lost blocks of the log, which may have been mended since.
     List(u64),
     SaveMemo(Memo),
+    LoadRoster,
+    /// With the print that the coordinators have given.
+    SaveRoster(Arc<Roster>, Print),
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
     Delete(Vec<FileId>),
@@ -81,6 +86,9 @@ pub enum Outcome {
     /// The folder as it was after so much had been found damaged.
     Listed(Option<(Damaged, Listing)>),
     SavedMemo(Option<MemoId>),
+    LoadedRoster(Option<Option<Arc<Roster>>>),
+    /// With the version that was to be saved.
+    SavedRoster(u64, Saving),
     Tidied(Option<(Tidy, Survey)>),
     Deleted(Vec<FileId>),
     Verified(FileId, bool),
@@ -128,6 +136,7 @@ pub struct Worker {
     log: Reader,
     archive: Option<Archive>,
     scrub: Scrub,
+    roster: RosterFile,
     sealing: BTreeMap<FileId, (SealJob, Stage)>,
     /// The files that count as a part of the log.
     misfits: Vec<FileId>,
@@ -144,6 +153,7 @@ impl Worker {
             sealed,
             log,
             archive,
+            roster: RosterFile::default(),
             sealing: BTreeMap::new(),
             misfits: Vec::new(),
             verifying: None,
@@ -166,6 +176,12 @@ impl Worker {
             }
             Task::SaveMemo(memo) => {
                 Outcome::SavedMemo(logged("save a memo beside", memos::save(&*self.disk, &memo)))
+            }
+            Task::LoadRoster => {
+                Outcome::LoadedRoster(logged("read the roster beside", self.roster.load(&*self.disk)))
+            }
+            Task::SaveRoster(roster, print) => {
+                Outcome::SavedRoster(roster.version, self.roster.save(&*self.disk, &roster, print))
             }
             Task::Tidy(tidy, settled) => {
                 Outcome::Tidied(logged("tidy", self.tidy(&tidy, settled)).map(|it| (tidy, it)))

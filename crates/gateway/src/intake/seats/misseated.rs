@@ -5,7 +5,7 @@
 //! gets such a reading asks the coordinators for the device's seats. It has the relays name the one that the device
 //! needs next, and then tells the device that it has another.
 //!
-//! While no coordinator answers, it asks the gateways, which each have the tables of their own feeders. Some may be
+//! While no coordinator answers, it asks the gateways, which each search the tables of their own feeders. Some may be
 //! away, so their hints can lead a device to a seat, but never refuse a reading.
 //!
 //! A device drops a refused reading, and it may have been reinstated unknown to this gateway. So a refusal takes the
@@ -74,12 +74,16 @@ pub struct Misseated {
     asked_gateways: Option<Mono>,
 }
 
-/// What a gateway's tables have of the seats of these devices.
-pub fn hints(roster: &Roster, mut devices: Vec<DeviceId>) -> Vec<(DeviceId, History)> {
+/// What the tables of some `feeders` have of the seats of these devices.
+pub fn hints(
+    roster: &Roster,
+    feeders: impl Iterator<Item = FeederId>,
+    mut devices: Vec<DeviceId>,
+) -> Vec<(DeviceId, History)> {
     devices.truncate(DEVICES_IN_A_QUESTION);
     devices.sort_unstable();
     let mut found = BTreeMap::<DeviceId, History>::new();
-    for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()) {
+    for (feeder, roll) in feeders.filter_map(|feeder| Some((feeder, roster.roll(feeder)?))) {
         let Some(table) = roll.table().filter(|table| table.revision() >= roll.revision()) else { continue };
         for (index, device) in (0..).zip(table.devices()).filter(|(_, it)| devices.binary_search(it).is_ok())
         {
@@ -306,9 +310,7 @@ mod tests {
                 continue;
             };
             for held in known {
-                let mut roster = whole.clone();
-                (0..3).filter(|it| it != held).for_each(|other| roster.set_table(other, None));
-                misseated.on_hints(1, hints(&roster, devices.clone()));
+                misseated.on_hints(1, hints(&whole, [*held].into_iter(), devices.clone()));
             }
         }
         (detours, verdict)

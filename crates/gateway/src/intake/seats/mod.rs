@@ -1,16 +1,14 @@
 //! Whose a seat is, and what to answer if a frame's seat isn't its device's or this gateway's.
 
-pub mod borrowed;
 pub mod misseated;
 pub mod strays;
-pub mod undone;
 pub mod vouching;
 
 use std::collections::VecDeque;
 
 use nordlicht_wire::FeederId;
 
-/// What a gateway knows of seats beside the tables of its own feeders.
+/// What a gateway knows of seats beside their tables.
 #[derive(Default)]
 pub struct Seating {
     /// The feeders whose intakes lack their newest table. Their keys are derived a feeder at a time, between datagrams.
@@ -18,6 +16,4 @@ pub struct Seating {
     pub vouching: vouching::Vouching,
     pub misseated: misseated::Misseated,
     pub strays: strays::Strays,
-    pub borrowed: borrowed::Borrowed,
-    pub undone: undone::Undone,
 }

@@ -13,8 +13,6 @@ use nordlicht_core::roster::{Roll, SeatSet};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, SeatId, Window};
 
-use super::undone::Elsewhere;
-
 const REPEAT: Duration = Duration::from_millis(200);
 /// Enrolments are applied one at a time, so there are several only while the coordinators are out of reach.
 const MOST_NOTICES: usize = 64;
@@ -27,7 +25,6 @@ pub struct Vouched {
     /// All but `doubted`, before this one.
     others_until: Window,
     doubted: SeatSet,
-    pub elsewhere: Elsewhere,
 }
 
 impl Vouched {
@@ -45,7 +42,7 @@ impl Vouched {
 
     #[inline]
     pub fn covers_all(&self, window: Window) -> bool {
-        (self.elsewhere.until..self.all_until).contains(&window)
+        window < self.all_until
     }
 
     pub fn covers(&self, seat: SeatId, window: Window) -> bool {

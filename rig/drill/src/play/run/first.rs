@@ -133,7 +133,7 @@ impl Drill<'_> {
         let (client, [(_, first), _]) =
             (watch.client.clone(), watch.windows_seen.context("no window was published")?);
         watch.set_eager(true);
-        // What a restore has undone is stale until the operator resumes. The devices have stopped by now.
+        // As the operator would after a restore. The devices have stopped by now.
         if client.status().is_ok_and(|status| status.restored_to.is_some())
             && let Err(error) = client.post::<Done>("/v1/resume", "application/json", b"")
         {

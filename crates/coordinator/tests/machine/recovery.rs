@@ -1,0 +1,237 @@
+//! How restored coordinators get the roster back.
+
+use std::sync::Arc;
+
+use nordlicht_coordinator::Limits;
+use nordlicht_coordinator::state::{Beginning, Command, State};
+use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request, Row};
+use nordlicht_core::message::recovery::ArchiveAnswer;
+use nordlicht_core::roster::{Roll, SeatTable};
+use nordlicht_core::token::{Errand, Token, TokenRole};
+use nordlicht_core::{ClusterTime, Message, Outbox, Role, Roster};
+use nordlicht_wire::{SigningKey, Window};
+
+use crate::enrolment::{enrol, stage};
+use crate::missing::give_new_disk;
+use crate::placement::gateway;
+use crate::restores::Backup;
+use crate::sealing::{archiving, catalogue, world};
+use crate::world::{WALL_US, World};
+
+const RESUME: Order = Order::EmergencyStop { stop: false };
+
+/// Takes a backup, and then makes every kind of change. Returns the roster after that too.
+fn changed_after_backup(world: &mut World) -> (Backup, Roster) {
+    let backup = Backup::of(world);
+    let rows = [
+        Row::Move { device: 0, feeder: 3, region: None },
+        Row::Revoke { device: 1 },
+        Row::Revoke { device: 2 },
+        Row::Enrol { device: 900_001, feeder: 12, region: Some(3) },
+    ];
+    enrol(world, &rows).unwrap();
+    enrol(world, &[Row::Reinstate { device: 2, feeder: 5, region: None }]).unwrap();
+    world.run(20_000);
+    (backup, world.roster().clone())
+}
+
+fn assert_recovered(world: &World, roster: &Roster) {
+    assert!(world.state.recovery().is_none() && !catalogue(world).doubts_roster(&(Window(0)..Window::NEVER)));
+    assert_eq!(world.roster().feeders(), roster.feeders());
+    assert_eq!(world.map().placements.len(), roster.feeders().len());
+    let shown = world.members[&Role::Aggregator.node(0)].roster().unwrap();
+    assert_eq!(shown.feeders(), roster.counts(true).feeders());
+}
+
+/// What an operator is told who gives the order with `--dir`.
+fn reply_to(world: &mut World, order: Order, force: bool) -> Result<Reply, Refusal> {
+    let errand = Some(Errand { path: "/".into(), ..Errand::default() });
+    let (name, expires_ms) = ("Ingrid".into(), Some((WALL_US + world.now) / 1000 + 60_000));
+    let token = Token { id: 1, name, role: TokenRole::Admin, expires_ms, errand, regions: Vec::new() };
+    let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
+    let (id, precondition) = (world.now << 8, Precondition { force, ..Precondition::default() });
+    let (request, mut out) = (Request::Order(order), Outbox::default());
+    out.send(
+        Role::Coordinator.node(0),
+        Message::Admin(AdminMessage::Request { id, token, request, precondition }),
+    );
+    world.send(Role::Aggregator.node(0), out);
+    world.run(3000);
+    world.replies.pop().expect("a reply")
+}
+
+fn reply_to_enrolment(world: &mut World, force: bool) -> Result<Reply, Refusal> {
+    let order = stage(world, world.now, &[Row::Enrol { device: 900_009, feeder: 3, region: None }]);
+    reply_to(world, order, force)
+}
+
+#[test]
+fn every_enrolment_outlasts_any_number_of_restores() {
+    let mut world = world(3, Limits::default());
+    let (backup, mut roster) = changed_after_backup(&mut world);
+    for device in [900_002, 900_003] {
+        backup.restore(&mut world, &[]);
+        assert_recovered(&world, &roster);
+        assert_eq!((world.roster().seat(1), world.map().settings.regions.len()), (None, 4));
+        assert!(catalogue(&world).tenures(12)[0].windows.start < backup.after().start);
+        enrol(&mut world, &[Row::Enrol { device, feeder: 12, region: None }]).unwrap();
+        roster = world.roster().clone();
+    }
+}
+
+#[test]
+fn a_large_roster_comes_back_in_parts_though_the_leader_changes_and_its_source_dies() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    let tables = world.roster().feeders().iter().zip(1..).map(|(roll, million)| {
+        let (table, ids) =
+            (roll.table().unwrap(), Vec::from_iter((0..40_000).map(|it| million * 1_000_000 + 3 * it)));
+        roll.extended(table.changed(table.ids_with(&ids), &[], backup.after().start))
+    });
+    let roster = Arc::new(Roster::new(world.map().version + 1, tables.collect()));
+    let all = [0, 1, 2].map(gateway);
+    backup.restore(&mut world, &all);
+    world.disks.values_mut().for_each(|disk| disk.roster = Some(roster.clone()));
+    all.into_iter().for_each(|node| world.boot(node));
+    let staged = |world: &World| world.state.recovery().unwrap().staged_of((gateway(0), roster.print()));
+    while staged(&world) == 0 {
+        world.run(20);
+    }
+    assert_eq!(staged(&world), 2);
+    world.state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
+    world.kill(gateway(0));
+    world.elect(Some(1));
+    world.run(10_000);
+    assert_recovered(&world, &roster);
+}
+
+#[test]
+fn nothing_is_enrolled_sealed_or_resumed_unforced_while_two_gateways_are_unheard() {
+    let mut world = world(4, Limits::default());
+    let (backup, roster) = changed_after_backup(&mut world);
+    backup.restore(&mut world, &[gateway(0), gateway(1)]);
+    let cut_until = catalogue(&world).cut_until;
+    world.run(120_000);
+    assert!(catalogue(&world).cut_until == cut_until && catalogue(&world).doubts_roster(&backup.after()));
+    let Err(Refusal::Unheard(why)) = reply_to_enrolment(&mut world, true) else { panic!() };
+    assert!(why.contains("gateway:0, gateway:1"), "{why}");
+    assert!(matches!(reply_to(&mut world, RESUME, false), Err(Refusal::NeedsForce(_))));
+    reply_to(&mut world, RESUME, true).unwrap();
+    assert!(!world.state.recovery().unwrap().is_forced, "the operator was told of no single witness");
+
+    world.boot(gateway(1));
+    world.run(5000);
+    assert_recovered(&world, &roster);
+}
+
+#[test]
+fn the_roster_of_a_single_gateway_is_taken_only_by_force() {
+    let mut world = world(3, Limits::default());
+    let (backup, roster) = changed_after_backup(&mut world);
+    world.disks.retain(|index, _| *index == 2);
+    backup.restore(&mut world, &[]);
+    let Err(Refusal::NeedsForce(why)) = reply_to(&mut world, RESUME, false) else { panic!() };
+    assert!(why.contains("only gateway:2") && world.roster().seat(1).is_some(), "{why}");
+    reply_to(&mut world, RESUME, true).unwrap();
+    assert_recovered(&world, &roster);
+    assert!((0..13).all(|feeder| catalogue(&world).has_lost(feeder, &backup.after())), "the new feeder too");
+}
+
+#[test]
+fn one_gateway_cannot_bring_revoked_devices_back_with_a_high_version() {
+    let mut world = world(3, Limits::default());
+    let old = Roster::new(u64::MAX, world.roster().feeders().to_vec());
+    let (backup, _) = changed_after_backup(&mut world);
+    world.disks.get_mut(&0).unwrap().roster = Some(old.into());
+    backup.restore(&mut world, &[]);
+    assert!(matches!(reply_to(&mut world, RESUME, false), Err(Refusal::NeedsForce(_))));
+}
+
+#[test]
+fn a_roster_that_contradicts_the_backup_is_passed_over_whatever_its_version() {
+    let mut world = world(4, Limits::default());
+    let (backup, roster) = changed_after_backup(&mut world);
+    let mut rolls = roster.feeders().to_vec();
+    rolls[7] = Roll::new(rolls[7].region, SeatTable::default().changed((5..9000).collect(), &[], Window(0)));
+    for index in [0, 1] {
+        world.disks.get_mut(&index).unwrap().roster = Some(Roster::new(u64::MAX, rolls.clone()).into());
+    }
+    backup.restore(&mut world, &[]);
+    assert_recovered(&world, &roster);
+}
+
+#[test]
+fn beside_a_lost_disk_the_last_gateway_is_awaited() {
+    let mut world = world(3, Limits::default());
+    let old = world.disks[&0].roster.clone();
+    let (backup, roster) = changed_after_backup(&mut world);
+    world.disks.get_mut(&0).unwrap().roster = old;
+    world.disks.remove(&1);
+    backup.restore(&mut world, &[gateway(2)]);
+    assert!(world.state.recovery().is_some());
+    world.boot(gateway(2));
+    world.run(5000);
+    reply_to(&mut world, RESUME, true).unwrap();
+    assert_recovered(&world, &roster);
+}
+
+#[test]
+fn the_archive_must_answer_only_if_disks_were_lost() {
+    for loses_disks in [false, true] {
+        let mut world = world(3, archiving());
+        let (backup, roster) = changed_after_backup(&mut world);
+        (0..3).filter(|_| loses_disks).for_each(|index| give_new_disk(&mut world, index));
+        world.archived_roster = ArchiveAnswer::Unreachable;
+        backup.restore(&mut world, &[]);
+        assert_eq!(world.state.recovery().is_some(), loses_disks);
+        world.archived_roster = ArchiveAnswer::Has(roster.clone().into());
+        world.run(3000);
+        assert_recovered(&world, &roster);
+    }
+}
+
+#[test]
+fn without_any_roster_the_undone_time_stays_in_doubt_and_enrolments_need_force_until_the_resume() {
+    let mut world = world(3, Limits::default());
+    let (backup, _) = changed_after_backup(&mut world);
+    world.disks.values_mut().for_each(|disk| disk.roster = None);
+    backup.restore(&mut world, &[]);
+    reply_to_enrolment(&mut world, true).unwrap();
+    assert!(matches!(reply_to_enrolment(&mut world, false), Err(Refusal::NeedsForce(_))));
+    reply_to(&mut world, RESUME, false).unwrap();
+    reply_to_enrolment(&mut world, false).unwrap();
+    // The gateways have rosters by the second restore, and their memos tell that those lack that time.
+    for _ in 0..2 {
+        let now = ClusterTime(WALL_US + world.now).window();
+        assert!(catalogue(&world).doubts_roster(&backup.after()));
+        assert!(!catalogue(&world).doubts_roster(&(now..Window::NEVER)));
+        backup.restore(&mut world, &[]);
+    }
+}
+
+#[test]
+fn only_logs_that_go_beyond_the_backup_lift_the_marks_before_the_resume() {
+    for has_outlived in [true, false] {
+        let mut world = world(3, Limits::default());
+        let (ends, backup) = (world.now, Backup::of(&mut world));
+        world.run(20_000);
+        world.saved_until = if has_outlived { world.now } else { ends };
+        backup.restore(&mut world, &[]);
+        let is_settled = |world: &World| catalogue(world).recalled.tells_of(&catalogue(world).undone()[0]);
+        assert_eq!((catalogue(&world).awaits_roster(), is_settled(&world)), (false, has_outlived));
+        reply_to(&mut world, RESUME, false).unwrap();
+        assert!(is_settled(&world));
+    }
+}
+
+#[test]
+fn gateways_that_run_through_the_noticing_of_a_rollback_are_heard_and_its_time_stays_marked() {
+    let mut world = world(3, Limits::default());
+    let (roster, shown) = (world.roster().clone(), world.map().version + 5000);
+    world.commit(&Command::Begin(Beginning { shown, ..Beginning::at(ClusterTime(WALL_US + world.now)) }));
+    assert!(world.state.recovery().is_some());
+    world.run(5000);
+    assert_recovered(&world, &roster);
+    let catalogue = catalogue(&world);
+    assert!(!catalogue.awaits_memos() && !catalogue.recalled.tells_of(&catalogue.undone()[0]));
+}
