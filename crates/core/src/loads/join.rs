@@ -13,7 +13,7 @@ use crate::message::power::Headroom;
 /// A device is heard while its newest reading is younger than this.
 pub const HEARD_MS: i32 = Load::HEARD_MS as i32;
 /// A hello is later than a reading only by this much. Less may be a difference of their paths.
-const LATER_MS: i32 = 600;
+pub const LATER_MS: i32 = 600;
 /// A device that lacks acks greets again within this time.
 const TELLING_MS: i32 = 4000;
 /// A device that runs has told its relays that it lacks acks within this time of its last word.
@@ -113,7 +113,7 @@ impl Hello {
 }
 
 /// What a seat would draw if left alone, by its newest word. A power under orders is the last resort.
-#[inline]
+#[inline(always)]
 pub fn demand_w(reading: Option<&Reading>, hello: Option<&Hello>) -> i64 {
     let Some(reading) = reading else { return hello.map_or(0, |it| it.baseline_w) };
     let is_sure = reading.is_current || !reading.holds_command;
@@ -141,9 +141,9 @@ impl Joined {
     /// Puts so many `seats` in their part, after [`Self::count`] has had their hello. Returns true instead if they are
     /// heard: the caller then adds the reading to the load. Neither word may be older than [`FORGOTTEN_MS`].
     ///
-    /// The usual seat changes nothing here, so a gateway passes it over. It has a ticket, lacks no acks, has a reading
-    /// under [`HEARD_MS`] old, and holds no command or has a current report.
-    #[inline]
+    /// The usual seat changes nothing here, so a gateway passes it over. It has a ticket and a reading under
+    /// [`HEARD_MS`] old, or [`LATER_MS`] if it lacks acks, and holds no command or has a current report.
+    #[inline(always)]
     pub fn place(&mut self, reading: Option<&Reading>, hello: Option<&Hello>, seats: u32) -> bool {
         let ticket = hello.filter(|it| it.has_ticket);
         let (read_ms, greeted_ms) =

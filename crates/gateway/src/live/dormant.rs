@@ -11,6 +11,8 @@ use super::sum::{Seats, Sum};
 
 /// How often it looks for further dormant seats.
 const SORT_EVERY_MS: u64 = 1000;
+/// It keeps a sum while more than one in so many seats are dormant. Picking out the others then costs less than it saves.
+const WORTH_ONE_IN: usize = 4;
 /// A seat that wakes has only so many summed again.
 const GROUP: usize = u64::BITS as usize;
 
@@ -50,7 +52,7 @@ struct Sorted {
 
 #[derive(Default)]
 pub struct Dormant {
-    /// Only while most seats are dormant.
+    /// Only while many seats are dormant.
     sorted: Option<Box<Sorted>>,
     sorted_ms: u64,
 }
@@ -81,10 +83,11 @@ impl Dormant {
             None => seats.sum_all(),
         };
         if sorts {
-            let are_most = || 2 * (0..count as SeatId).filter(|it| seats.steady_ms(*it) > 0).count() > count;
-            if 2 * sum.load.devices as usize >= count {
+            let are_many =
+                || WORTH_ONE_IN * (0..count as SeatId).filter(|it| seats.steady_ms(*it) > 0).count() > count;
+            if WORTH_ONE_IN * (count - sum.load.devices as usize) <= count {
                 self.sorted = None;
-            } else if self.sorted.is_none() && are_most() {
+            } else if self.sorted.is_none() && are_many() {
                 self.sorted = Some(Box::new(Sorted::new(seats)));
             }
         }

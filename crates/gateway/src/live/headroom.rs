@@ -14,7 +14,7 @@ use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Wind
 use super::dormant::Dormant;
 use super::latest::{self, Latest, Paired};
 use super::reading::Progress;
-use super::register::{Register, UNUSUAL};
+use super::register::Register;
 use super::sum::{Seats, Sum};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
@@ -108,7 +108,7 @@ impl Headrooms {
         if self.progress.on_excerpt(relay, asked, excerpt) {
             self.register.on_words(asked, &excerpt.words, table);
             self.dormant.wake(excerpt.words.iter().map(|it| it.entry.seat));
-            self.make_room(self.register.kinds().len());
+            self.make_room(self.register.wanted().len());
         }
     }
 
@@ -131,15 +131,15 @@ impl Headrooms {
 
     /// The seats that are not heard, each by its newest word.
     pub fn silent(&self, time: ClusterTime) -> Vec<SilentSeat> {
-        let newest = |(seat, (latest, kind)): (SeatId, (&Latest, &u8))| {
-            let hello = if *kind == UNUSUAL { self.register.hello(seat) } else { None };
+        let newest = |(seat, latest): (SeatId, &Latest)| {
+            let hello = if self.register.is_cut_off(seat) { self.register.hello(seat) } else { None };
             let greeted = hello.map(|it| Latest::from_hello(&it, time));
             let is_later =
                 |it: &Latest| !latest.has_reading() || it.read_ms_ago(time) < latest.read_ms_ago(time);
             let newest = greeted.filter(is_later).unwrap_or(*latest);
             newest.is_silent(time).then(|| SilentSeat { seat, latest: newest.words() })
         };
-        (0..).zip(self.seats.iter().zip(self.register.kinds())).filter_map(newest).collect()
+        (0..).zip(&self.seats).filter_map(newest).collect()
     }
 
     pub fn latest(&self) -> &[Latest] {

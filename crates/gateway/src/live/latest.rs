@@ -4,7 +4,7 @@
 //! straddle a cache line, and its figures take only 32-bit arithmetic without branches, which the compiler vectorises.
 
 use multiversion::multiversion;
-use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Reading};
+use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, LATER_MS, Reading};
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::{ClusterTime, belief};
@@ -13,9 +13,12 @@ use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, Sea
 
 /// A seat's index has three bytes.
 pub const MAX_SEATS: SeatId = 1 << 24;
-/// The kind of a seat that is heard, and holds no command or has a current report. One without a reading has 0, and any
-/// other has 2.
-pub const USUAL: u8 = 1;
+/// The bits of a seat's kind. Its reading is usual if it is heard, and holds no command or has a current report.
+pub const UNREAD: u8 = 1;
+pub const UNUSUAL: u8 = 2;
+pub const USUAL: u8 = 4;
+/// The reading is old enough for a hello to be later.
+pub const AGED: u8 = 8;
 pub const EMPTY: u8 = 0;
 pub const FULL: u8 = 15;
 /// No figure of a seat reaches 2^22, so a sum over this many fits in 32 bits.
@@ -343,9 +346,11 @@ pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8])
         let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
         let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
         add(&mut sums.devices, is_heard, 1);
-        *kind = u8::from(seat.has_reading())
-            .wrapping_mul(2)
-            .wrapping_sub(u8::from(is_heard & (!holds | is_current)));
+        let is_usual = is_heard & (!holds | is_current);
+        *kind = (only_if(!seat.has_reading(), UNREAD.into())
+            | only_if(seat.has_reading() & !is_usual, UNUSUAL.into())
+            | only_if(is_usual, USUAL.into())
+            | only_if(is_usual & (age_ms > LATER_MS), AGED.into())) as u8;
         add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
         add(&mut sums.unsure, holds & !is_current, 1);
         add(&mut sums.power_w, is_heard, seat.power_w());

@@ -10,10 +10,13 @@ use nordlicht_core::{Mono, belief};
 use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{DeviceId, Meter, SeatId};
 
-use super::latest::{MAX_SEATS, USUAL};
+use super::latest::{AGED, MAX_SEATS, UNREAD, UNUSUAL, USUAL};
 
-/// The kind of a seat whose hello lacks acks or has no ticket. No reading has this kind.
-pub const UNUSUAL: u8 = 3;
+/// For each kind of hello, the kinds of seat that [`Joined::place`] must see.
+const WITHOUT_HELLO: u8 = UNUSUAL | USUAL;
+const WITHOUT_TICKET: u8 = UNREAD | UNUSUAL | USUAL;
+const WITHOUT_ACKS: u8 = UNREAD | UNUSUAL | AGED;
+const WITH_BOTH: u8 = UNREAD | UNUSUAL;
 /// Tickets end at most this late, as on a relay.
 const SWEEP_EVERY_MS: u64 = 1000;
 
@@ -61,10 +64,13 @@ impl Seat {
         self.is_known && !self.has_left && (self.has_ticket || self.is_held)
     }
 
-    #[inline]
+    #[inline(always)]
     fn hello(&self, now_ms: u64, rating_w: u32) -> Option<Hello> {
         let is_believed = belief::allows(rating_w, self.baseline_w, self.sides_w);
-        (self.counts() && (is_believed || self.baseline_w.unsigned_abs() <= rating_w)).then(|| Hello {
+        if !self.counts() || !is_believed && self.baseline_w.unsigned_abs() > rating_w {
+            return None;
+        }
+        Some(Hello {
             age_ms: self.age_ms(now_ms),
             baseline_w: self.baseline_w.into(),
             headroom: Headroom { up_w: self.sides_w[0].into(), down_w: self.sides_w[1].into() },
@@ -113,8 +119,8 @@ impl Seat {
 #[derive(Default)]
 pub struct Register {
     seats: Vec<Seat>,
-    /// By seat: 0 without a hello, or else [`USUAL`] or [`UNUSUAL`]. A load looks at no more of most seats.
-    kinds: Vec<u8>,
+    /// By seat: the kinds at which a load must look at it, such as [`WITH_BOTH`].
+    wanted: Vec<u8>,
     /// What [`Joined::count`] has made of all hellos.
     sums: Joined,
     now_ms: u64,
@@ -133,11 +139,17 @@ impl Register {
         self.sums
     }
 
-    pub fn kinds(&self) -> &[u8] {
-        &self.kinds
+    pub fn wanted(&self) -> &[u8] {
+        &self.wanted
     }
 
+    /// Whether the seat's hello lacks acks or has no ticket. Only such a hello can be far later than its last reading.
     #[inline]
+    pub fn is_cut_off(&self, seat: SeatId) -> bool {
+        matches!(self.wanted[seat as usize], WITHOUT_ACKS | WITHOUT_TICKET)
+    }
+
+    #[inline(always)]
     pub fn hello(&self, seat: SeatId) -> Option<Hello> {
         self.seats.get(seat as usize)?.hello(self.now_ms, self.terms.0)
     }
@@ -145,7 +157,7 @@ impl Register {
     pub fn make_room(&mut self, seats: usize) {
         if self.seats.len() < seats {
             self.seats.resize(seats, Seat::default());
-            self.kinds.resize(seats, 0);
+            self.wanted.resize(seats, WITHOUT_HELLO);
         }
     }
 
@@ -199,8 +211,12 @@ impl Register {
     /// Adds a seat to the sums, or with a `sign` of -1 takes it out.
     fn count(&mut self, index: SeatId, sign: i32) {
         let (seat, hello) = (&self.seats[index as usize], self.hello(index));
-        self.kinds[index as usize] =
-            hello.map_or(0, |it| if it.has_ticket && !it.lacks_acks { USUAL } else { UNUSUAL });
+        self.wanted[index as usize] = match hello {
+            None => WITHOUT_HELLO,
+            Some(Hello { has_ticket: false, .. }) => WITHOUT_TICKET,
+            Some(Hello { lacks_acks: true, .. }) => WITHOUT_ACKS,
+            Some(_) => WITH_BOTH,
+        };
         if let Some(hello) = hello {
             self.sums.count(&hello, 1, sign);
         } else if seat.counts() {

@@ -1,7 +1,7 @@
 //! Sums seats into a load, and [joins](nordlicht_core::loads::join) each with its hello.
 //!
-//! One vectorised pass adds up the readings, and gives each seat a kind. Only a seat whose hello is of another kind is
-//! looked at by itself, so in calm the join costs a comparison of one byte for each seat.
+//! One vectorised pass adds up the readings, and gives each seat a kind. A seat is looked at by itself only if its hello
+//! wants that kind. So in calm, and in a storm that only delays acks, the join costs a test of one byte for each seat.
 
 use std::ops::Range;
 
@@ -14,8 +14,8 @@ use nordlicht_wire::SeatId;
 use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
 use super::register::Register;
 
-/// So many kinds are compared at once.
-const COMPARED_AT_ONCE: usize = 16;
+/// So many kinds are tested at once.
+const BLOCK: usize = u64::BITS as usize;
 
 /// A feeder's seats at one time. `latest` and the register have equally many.
 #[derive(Clone, Copy)]
@@ -38,35 +38,39 @@ pub struct Sum {
 
 impl Seats<'_> {
     pub fn sum_all(&self) -> Sum {
-        self.sum(self.latest, self.register.kinds(), |place| place as SeatId)
+        self.sum(self.latest, self.register.wanted(), |place| place as SeatId)
     }
 
     /// As if all others were usual seats that add nothing.
     pub fn sum_some(&self, seats: &[SeatId]) -> Sum {
         let latest = Vec::from_iter(seats.iter().map(|seat| self.latest[*seat as usize]));
-        let kinds = Vec::from_iter(seats.iter().map(|seat| self.register.kinds()[*seat as usize]));
-        self.sum(&latest, &kinds, |place| seats[place])
+        let wanted = Vec::from_iter(seats.iter().map(|seat| self.register.wanted()[*seat as usize]));
+        self.sum(&latest, &wanted, |place| seats[place])
     }
 
-    fn sum(&self, latest: &[Latest], hello_kinds: &[u8], seat_at: impl Fn(usize) -> SeatId) -> Sum {
-        assert_eq!(latest.len(), hello_kinds.len(), "the register has every seat");
+    fn sum(&self, latest: &[Latest], wanted: &[u8], seat_at: impl Fn(usize) -> SeatId) -> Sum {
+        assert_eq!(latest.len(), wanted.len(), "the register has every seat");
         let mut load = Load { time: self.time, joined: self.register.sums(), ..Load::default() };
         let (now_ms, mut kinds, mut ages_ms, mut unheard) =
             (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
-        let chunks = latest.chunks(SUMMED_AT_ONCE).zip(hello_kinds.chunks(SUMMED_AT_ONCE));
-        for (first, (latest, hello_kinds)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
+        let chunks = latest.chunks(SUMMED_AT_ONCE).zip(wanted.chunks(SUMMED_AT_ONCE));
+        for (first, (latest, wanted)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
             prefetch_all(latest);
             let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
             // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
             let mut sifted: Option<Vec<Latest>> = None;
-            for place in differing(&kinds[..latest.len()], hello_kinds) {
-                let (reading, hello) = self.words(seat_at(first + place));
-                if (reading.is_some() || hello.is_some())
-                    && !load.joined.place(reading.as_ref(), hello.as_ref(), 1)
-                {
-                    unheard += 1;
-                    if reading.is_some_and(|it| it.age_ms < HEARD_MS) {
-                        sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
+            for (block, (kinds, wanted)) in kinds.chunks(BLOCK).zip(wanted.chunks(BLOCK)).enumerate() {
+                let mut bits = wanted_among(kinds, wanted);
+                while bits != 0 {
+                    let place = block * BLOCK + bits.trailing_zeros() as usize;
+                    bits &= bits - 1;
+                    let (reading, hello) = self.words(seat_at(first + place));
+                    let has_word = reading.is_some() || hello.is_some();
+                    if has_word && !load.joined.place(reading.as_ref(), hello.as_ref(), 1) {
+                        unheard += 1;
+                        if reading.is_some_and(|it| it.age_ms < HEARD_MS) {
+                            sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
+                        }
                     }
                 }
             }
@@ -79,11 +83,11 @@ impl Seats<'_> {
         Sum { load, unheard }
     }
 
-    #[inline]
+    #[inline(always)]
     fn words(&self, seat: SeatId) -> (Option<Reading>, Option<Hello>) {
         let (reading, hello) =
             (self.latest[seat as usize].reading(self.time, self.most_w), self.register.hello(seat));
-        let next = self.taken.partition_point(|it| it.end <= seat);
+        let next = if self.taken.len() == 1 { 0 } else { self.taken.partition_point(|it| it.end <= seat) };
         if self.taken.get(next).is_some_and(|it| it.contains(&seat)) {
             return (reading, hello);
         }
@@ -110,10 +114,12 @@ impl Seats<'_> {
     }
 }
 
-/// The places at which two equally long lists differ.
-fn differing<'a>(one: &'a [u8], other: &'a [u8]) -> impl Iterator<Item = usize> + 'a {
-    let (blocks, others) = (one.as_chunks::<COMPARED_AT_ONCE>().0, other.as_chunks::<COMPARED_AT_ONCE>().0);
-    let unequal = blocks.iter().zip(others).enumerate().filter(|(_, (block, other))| block != other);
-    let places = unequal.flat_map(|(index, _)| index * COMPARED_AT_ONCE..(index + 1) * COMPARED_AT_ONCE);
-    places.chain(blocks.len() * COMPARED_AT_ONCE..one.len()).filter(|place| one[*place] != other[*place])
+/// A bit for each of up to 64 seats that is of a wanted kind.
+#[inline(always)]
+fn wanted_among(kinds: &[u8], wanted: &[u8]) -> u64 {
+    let both = || kinds.iter().zip(wanted).map(|(kind, wanted)| kind & wanted);
+    if both().fold(0, |any, it| any | it) == 0 {
+        return 0;
+    }
+    both().enumerate().fold(0, |bits, (place, it)| bits | u64::from(it != 0) << place)
 }

@@ -152,6 +152,7 @@ fn a_load_is_the_rule_applied_to_every_seat_whichever_speak_fall_silent_or_are_f
     let (rng, mut owner) = (&mut SmallRng::seed_from_u64(1), Owner::new(SEATS, 0));
     let (mut plain, mut dormant_steps, mut parts) = (vec![Plain::default(); SEATS as usize], 0, [0; 3]);
     for step in 1..1500 {
+        owner.now_ms += 1;
         let speaking = if step % 800 < 40 { 0.8 } else { 0.002 };
         for (index, plain) in (0..).zip(&mut plain) {
             if rng.random_bool(speaking / 4.0) {
@@ -164,8 +165,14 @@ fn a_load_is_the_rule_applied_to_every_seat_whichever_speak_fall_silent_or_are_f
                 plain.reading = Some((owner.now_ms, power_w, holds, named));
             }
         }
-        owner.now_ms += 1000;
+        owner.now_ms += 999;
         for (index, plain) in (0..).zip(&mut plain) {
+            if let Some((time_ms, power_w, holds, named)) =
+                plain.reading.as_mut().filter(|_| rng.random_bool(speaking / 2.0))
+            {
+                *time_ms = owner.now_ms;
+                owner.read(index, values(*power_w, *holds), *named);
+            }
             if rng.random_bool(speaking / 4.0) {
                 let mut word = word(index, step, rng.random_range(-3000..3000));
                 word.entry.lacks_acks = rng.random_bool(0.3);
