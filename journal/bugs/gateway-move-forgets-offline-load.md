@@ -18,4 +18,4 @@ The first version took a running device that it knew only from the log to have n
 
 **Cost:** a new kind of message, of about 20 bytes for each silent seat. The pause between two grows with their size, to 8 s. Up to two reads of the log for each move.
 
-**Left:** after both gateways have lost their memory, an offline device counts with its last power, and not its baseline.
+**Left, and [since fixed](power-cut-forgets-offline-demand.md):** after both gateways had lost their memory, an offline device counted with its last power, and not its baseline.

@@ -15,4 +15,6 @@ No order is safe both if they are off and if they are only offline. But the cont
 
 **Fix:** relief is at least what it would be if the devices that show no sign of life drew and fed in nothing. So an overload among the running devices is ended. The cap for silent *headroom* stays, since that ends with the tickets. If the inverters are only offline, the feeder can now pass its other limit.
 
-**Test:** `an_overload_among_those_heard_is_relieved_whatever_silent_devices_last_fed_in`, in `crates/controller/tests/steering`, and the case `tripped-inverters-block-relief`.
+**Taken back in 0.6,** since that order [does harm if they are only offline](relief-overloads-beside-offline-inverters.md). The feeder again stays at 170%, and is now marked.
+
+**Test:** the case `tripped-inverters-block-relief` plays both worlds, and demands no harm and the mark.
