@@ -66,6 +66,10 @@ def batteries(count: int, baseline_w: int = 0) -> list[Appliance]:
     return [Appliance(baseline_w) for _ in range(count)]
 
 
+RATED_PARK = "largest_device_w = { 0 = 300_000 }\n"
+"""For the cluster file of a fleet with a solar park of 300 kW on feeder 0."""
+
+
 class Overstating(Appliance):
     """A battery of 2 kW whose firmware may state its headroom in mW."""
 

@@ -1,6 +1,7 @@
-"""40 of a region's 80 devices have run, and 30 of those are revoked. After a restart the other 10 must get commands.
+"""40 of a region's 80 devices have run, and 30 of those are revoked. After a restart, `status` must say that the other
+10 are too few, and they must get commands once an operator has lowered the quorum.
 
-In the control, those 30 have never run.
+In the control, those 30 have never run, so no order is needed.
 """
 
 import time
@@ -27,5 +28,10 @@ def revoked_devices_stay_in_quorum(stage: Stage) -> Wrong | None:
     cluster.end_nodes(SIGTERM, *controllers)
     cluster.start_nodes(*controllers)
     time.sleep(3)
+    if not stage.control:
+        is_said = within(8, lambda: "TOO FEW METERS" in cluster.cli("status"))
+        if fleet.commanded() or not is_said:
+            return Wrong(f"{fleet.commanded()} devices get commands before the order, and: {cluster.cli('status')}")
+        cluster.order("quorum", "0", "--meters", "5")
     is_back = within(8, lambda: fleet.commanded() == 10)
     return verdict(is_back, f"{fleet.commanded()} of the 10 remaining devices get commands")

@@ -19,6 +19,7 @@ LIMIT_W = 140_000
 def lost_report_hides_outsized_park(stage: Stage) -> Wrong | None:
     park = Appliance(0, 0, 0, kind=3)
     cluster, fleet = stage.settled([20], appliances=[*batteries(19), park])
+    cluster.order("largest-device", "0", "--watts", "300000")
     limit(cluster, LIMIT_W, 0)
     time.sleep(18)  # The park's report of its 20th second is then 5 s old, so it may send another.
     if not stage.control:

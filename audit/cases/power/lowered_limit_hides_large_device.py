@@ -16,6 +16,7 @@ from ..steering import batteries
 def lowered_limit_hides_large_device(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20], appliances=batteries(19))
     order(cluster, "feeder-limit", 0, "--watts", 400_000)
+    order(cluster, "largest-device", 0, "--watts", 300_000)
     fleet.appliances[19] = Appliance(-300_000, 0, 300_000, kind=3)
     fleet.switch_on([19])
     wait_for("the park's reserve", lambda: (region(cluster)["reserve_down_w"] or 0) > 300_000)

@@ -3,20 +3,23 @@
 The limit must go on holding. In the control the relays run on.
 """
 
+import time
 from signal import SIGKILL
 
 from harness import Appliance, Trace, wait_for
 
 from ..case import Stage, Wrong, timed_case, verdict
 from ..dispatch import limit
-from ..steering import batteries
+from ..steering import RATED_PARK, batteries
 
 LIMIT_W = 140_000
 
 
 @timed_case
 def relay_restart_frees_outsized_park(stage: Stage) -> Wrong | None:
-    cluster, fleet = stage.settled([20], appliances=[*batteries(19), Appliance(-300_000, 0, 300_000, kind=3)])
+    park = Appliance(-300_000, 0, 300_000, kind=3)
+    cluster, fleet = stage.started([20], appliances=[*batteries(19), park], tables=RATED_PARK)
+    time.sleep(4)  # For every device's headroom to be counted.
     limit(cluster, LIMIT_W, 0)
     wait_for("the curtailment", lambda: -fleet.load_w() < LIMIT_W)
     fleet.collect(25)

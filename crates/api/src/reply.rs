@@ -387,6 +387,23 @@ pub enum GapCause {
     Unknown,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NoEstimate {
+    /// Fewer meters are heard than the region's `quorum` in the settings.
+    TooFewMeters,
+    /// The meters that are heard had disagreed with a majority that has gone silent. They are followed after a minute.
+    Outvoted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OversizedDevices {
+    pub feeder: u16,
+    pub devices: u32,
+    /// The lowest of their ids.
+    pub device: u32,
+}
+
 /// A region's current window, and who controls it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Region {
@@ -429,6 +446,12 @@ pub struct Region {
     /// A dispatch is in force, and too little is heard to tell whether it is met.
     #[serde(default)]
     pub dispatch_unconfirmed: bool,
+    /// Why no controller knows its frequency, so that it gets no commands. Null if one does, or if none says why.
+    #[serde(default)]
+    pub no_estimate: Option<NoEstimate>,
+    /// The feeders with devices that claim more than their `largest_device_w`, and so get no orders. Empty for a viewer.
+    #[serde(default)]
+    pub oversized: Vec<OversizedDevices>,
     pub dispatch: Option<Dispatched>,
     /// Null if nothing is scheduled from now on.
     #[serde(default)]
@@ -891,6 +914,10 @@ pub struct Settings {
     /// By feeder.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub feeder_limits_w: BTreeMap<u16, u64>,
+    /// By feeder, where it is not 100 kW. A larger device gets no orders.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u32>)]
+    pub largest_device_w: BTreeMap<u16, u32>,
     pub revoked_tokens: Vec<String>,
 }
 
@@ -905,6 +932,9 @@ pub struct RegionSettings {
     pub dispatch: Option<Dispatched>,
     /// Its devices may send their readings once a second.
     pub batches: bool,
+    /// The fewest meters that may command it. Null until one of its devices has run.
+    #[serde(default)]
+    pub quorum: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

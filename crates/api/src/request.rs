@@ -143,6 +143,23 @@ pub struct DefaultLimit {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct LargestDevice {
+    /// The most that one of the feeder's devices draws or feeds in. Null returns the feeder to 100 kW.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub largest_device_w: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
+#[serde(deny_unknown_fields)]
+pub struct Quorum {
+    /// The fewest meters that may command the region, from 1 to 16.
+    #[arg(long)]
+    pub meters: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewNode {
     /// Where other nodes reach it.
     #[schema(value_type = String)]

@@ -96,7 +96,8 @@ pub fn rebuild(
     faults.extend(reasons);
     // Only so many are shown, and those of the records tell of undone revocations.
     faults.rotate_right(of_records);
-    let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());
+    let settings = Settings { safeguards: manifest.safeguards.clone(), ..manifest.settings.clone() };
+    let is_listed = manifest.lists.is_some();
     Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
 }
 

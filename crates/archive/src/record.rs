@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss, Seal, Undone};
+use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::{Archive, is_damage};
 use nordlicht_wire::{FeederId, Window};
@@ -88,6 +89,9 @@ pub struct Manifest {
     /// The listed files that no total counts.
     #[serde(default)]
     pub late: Vec<FileId>,
+    /// Those of the settings, whose own encoding lacks them.
+    #[serde(default)]
+    pub safeguards: Safeguards,
 }
 
 impl Manifest {

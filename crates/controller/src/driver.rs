@@ -11,7 +11,7 @@ use nordlicht_runtime::{Node, NodeConfig};
 use nordlicht_wire::{Command, CommandHead, Epoch, RegionId, Window};
 use serde::Serialize;
 
-use crate::{Controller, LogbookFiles, LogbookJob, Quorums};
+use crate::{Controller, LogbookFiles, LogbookJob};
 
 /// Messages in one round, so that no backlog holds up a tick.
 const ROUND_MESSAGES: usize = 1024;
@@ -25,8 +25,6 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut node = Node::start(config)?;
     let mut controller = Controller::new(node.id, config.coordinator_ids(), node.boot, key);
     let (jobs, mut out) = (start_logbook_thread(&node)?, Outbox::default());
-    let mut saved = Quorums::read(&*node.disk()).unwrap_or_default();
-    controller.saved_quorums = saved.clone();
     let mut reloaded = node.reloaded.clone();
     while !node.stopping() {
         let mut taken = 0;
@@ -49,11 +47,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             let mut report = controller.report(now);
             node.add_counters(&mut report);
             controller.member().report(now, report, &mut out);
-            if let Some(quorums) = controller.quorums().filter(|it| *it != saved)
-                && jobs.try_send(LogbookJob::SaveQuorums(quorums.clone())).is_ok()
-            {
-                saved = quorums;
-            }
+            controller.raise_quorums(&mut out);
             controller.name_key(&mut out);
         }
         node.flush(&mut out);

@@ -12,8 +12,6 @@ use nordlicht_core::message::control::{AROUND_WINDOWS, ControlMessage, Issued};
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
-use crate::Quorums;
-
 /// Beyond it the oldest windows go early, and an aggregator that needed them reports a gap.
 const MAX_BYTES: usize = 16 << 20;
 /// An answer ends with the window that takes it past this, so that it holds up no command.
@@ -25,7 +23,6 @@ const VERSION: u8 = 1;
 /// Work for [`LogbookFiles`].
 pub enum LogbookJob {
     Save(Box<Issued>),
-    SaveQuorums(Quorums),
     /// No more commands of earlier windows are to come.
     Close(Window),
     /// Answers an aggregator with what the disk has, and with what memory has.
@@ -37,7 +34,7 @@ pub enum LogbookJob {
     },
 }
 
-pub struct LogbookFiles(SpanFiles, Arc<dyn Disk>);
+pub struct LogbookFiles(SpanFiles);
 
 fn around(windows: &Range<Window>) -> Range<Window> {
     windows.start.minus(AROUND_WINDOWS)..windows.end.plus(AROUND_WINDOWS)
@@ -45,7 +42,7 @@ fn around(windows: &Range<Window>) -> Range<Window> {
 
 impl LogbookFiles {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self(SpanFiles::new(disk.clone(), "commands", None, None), disk)
+        Self(SpanFiles::new(disk, "commands", None, None))
     }
 
     /// It waits for the disk. Returns the answer, if there is one.
@@ -55,9 +52,6 @@ impl LogbookFiles {
                 let body = postcard::to_stdvec(&issued).expect("plain data always encodes");
                 self.0.save(issued.time.window(), issued.region, VERSION, &body);
             }
-            LogbookJob::SaveQuorums(quorums) => quorums
-                .write(&*self.1)
-                .unwrap_or_else(|error| tracing::warn!("cannot save the quorums: {error}")),
             LogbookJob::Close(window) => self.0.close_before(window),
             LogbookJob::Repeat { to, region, windows, mut issued } => {
                 let around = around(&windows);

@@ -504,7 +504,12 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
         for seed in 4..8 {
             let worlds = World { off: (1490, off), ..World::new(seed, 25_000) }.resting_and_not(0);
             for ((world, _), most_ms) in worlds.into_iter().zip(most_ms) {
-                let commands = world.commands(1506 + most_ms, |ms| if ms >= 1505.0 { -250.0 } else { 0.0 });
+                let truth = |ms| if ms >= 1505.0 { -250.0 } else { 0.0 };
+                // Commands are renewed meanwhile, so no device reverts.
+                let longest_gap_ms =
+                    world.run(3700, truth)[1400..].split(Option::is_some).map(<[_]>::len).max();
+                assert_eq!(longest_gap_ms, Some(0), "{world:?}");
+                let commands = world.commands(1506 + most_ms, truth);
                 assert!(commands.iter().all(|it| *it >= 0) && commands.last() >= Some(&500), "{world:?}");
             }
         }

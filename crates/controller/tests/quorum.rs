@@ -1,11 +1,11 @@
 //! Which meters are enough for an estimate, after an enrolment or beside a dark island.
 
 use nordlicht_controller::estimator::Estimator;
-use nordlicht_core::census::Census;
-use nordlicht_core::message::census::{Claims, Muster, Return};
+use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
+use nordlicht_core::message::obstacles::NoEstimate;
 use nordlicht_core::panel::Panel;
-use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_core::safeguards::Quorum;
 use nordlicht_wire::{MasterKey, Seat, phase_ms};
 
 /// One feeder on links without delay. All of its running meters vote, as those do that their relays have invited.
@@ -28,6 +28,10 @@ impl Region {
     fn enrol(&mut self, enrolled: u32) {
         self.panel = Panel::of(enrolled);
         self.estimator.configure(&[(0, enrolled, [0, 1])]);
+    }
+
+    fn lack(&self) -> Option<NoEstimate> {
+        self.estimator.lack(ClusterTime((1_000_000 + self.ms) * 1000))
     }
 
     /// So many meters each say a frequency. Returns the estimate in each millisecond.
@@ -89,70 +93,28 @@ fn nor_does_it_bring_back_the_quorum_of_devices_that_were_revoked() {
 }
 
 #[test]
-fn devices_that_leave_come_off_the_count_once_whatever_an_older_count_says() {
-    // The enrolled and the revoked afterwards, and how many of 40 that had run are then sure to be left.
-    for (before, enrolled, revoked, left) in
-        [(80, 50, 30, 10), (80, 80, 30, 10), (80, 50, 0, 10), (40, 25, 15, 25), (80, 200, 0, 40)]
-    {
-        let muster = Muster { ran: 0, ended: revoked.max(before - enrolled.min(before)), revoked };
-        let mut region = Region::of(before, 40);
-        let older = region.estimator.tally();
-        region.enrol(enrolled);
-        region.estimator.on_counted(40);
-        for _ in 0..2 {
-            region.estimator.on_muster(muster);
-            region.estimator.on_tally(older);
-        }
-        let mut restarted = Region::of(enrolled, 0);
-        restarted.estimator.on_tally(older);
-        restarted.estimator.on_muster(muster);
-        assert_eq!([region, restarted].map(|it| it.estimator.counted()), [Some(left); 2], "{enrolled}");
-    }
+fn a_controller_that_starts_in_an_outage_goes_by_the_logged_quorum_until_an_operator_lowers_it() {
+    let mut region = Region::of(80, 6);
+    region.estimator.on_logged(Quorum { meters: 16, lowered: 0 });
+    assert_all(&region.run(2500, &[(6, 49_900)]), None);
+    assert_eq!(region.lack(), Some(NoEstimate::TooFewMeters));
+    region.estimator.on_logged(Quorum { meters: 3, lowered: 7 });
+    assert_all(&region.run(1500, &[(6, 49_900)])[1000..], Some(49_900));
+    assert_eq!((region.lack(), region.estimator.raise()), (None, None));
 }
 
-/// The count of a region in which 40 of 80 have run, after each of these: the enrolled, and a muster's three numbers.
-fn counted_after(steps: &[[u32; 4]]) -> Option<u32> {
+#[test]
+fn a_raise_holds_before_it_is_logged_and_is_forgotten_only_when_the_quorum_is_lowered() {
     let mut region = Region::of(80, 40);
-    for &[enrolled, ran, ended, revoked] in steps {
-        region.enrol(enrolled);
-        region.estimator.on_muster(Muster { ran, ended, revoked });
-        region.estimator.on_counted(ran);
-    }
-    region.estimator.counted()
-}
-
-#[test]
-fn devices_that_have_moved_stay_in_the_count_until_they_are_known_to_have_left() {
-    let (move_34, revoke_unused) = ([80, 6, 34, 0], [40, 6, 74, 40]);
-    assert_eq!(counted_after(&[move_34, revoke_unused]), Some(40));
-    assert_eq!(counted_after(&[revoke_unused]), Some(40), "in one step");
-    assert_eq!(counted_after(&[move_34, [80, 40, 34, 0], [50, 10, 64, 30]]), Some(10), "they have greeted");
-    assert_eq!(counted_after(&[[50, 10, 30, 0]]), Some(10), "to another region");
-}
-
-#[test]
-fn a_revocation_waits_for_the_relay_that_knows_more_devices_unless_that_is_silent() {
-    let mut census = Census::default();
-    let mut muster_after = |ms: u32, relay: u16, ran, ended| {
-        let claims = Claims { muster: Muster { ran, ended, revoked: ended }, ..Claims::default() }.into();
-        let one = Return { register: relay.into(), round: ms, claims, ..Return::default() };
-        census.on_returns(Mono(1000 * u64::from(ms)), relay, [one]);
-        census.muster(0, 40)
+    let mut after = |logged: (u32, u64), counted| {
+        region.estimator.on_logged(Quorum { meters: logged.0, lowered: logged.1 });
+        region.estimator.on_counted(counted);
+        (region.estimator.quorum(), region.estimator.raise().map(|it| (it.meters, it.lowered)))
     };
-    assert_eq!(muster_after(1000, 0, 40, 0), (0, None));
-    assert_eq!(muster_after(1010, 1, 6, 40), (6, None));
-    assert_eq!(muster_after(2000, 1, 6, 40), (6, Some(40)));
-    assert_eq!(muster_after(2010, 0, 40, 40), (40, Some(40)));
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_moved_devices_stay_in_quorum() {
-    let moved_out_and_replaced = counted_after(&[[80, 10, 30, 0]]);
-    let moved_while_off_and_revoked = counted_after(&[[80, 10, 30, 0], [50, 10, 60, 30]]);
-    let counts = [moved_out_and_replaced, moved_while_off_and_revoked];
-    assert!(counts.iter().all(|it| *it <= Some(40)), "it has got worse: {counts:?}");
-    assert!(counts == [Some(10); 2], "known issue: 10 devices are left, and the quorum goes by {counts:?}");
+    assert_eq!(after((2, 0), 6), (Some(16), Some((16, 0))));
+    assert_eq!(after((16, 0), 6), (Some(16), None));
+    assert_eq!(after((3, 7), 6), (Some(3), None));
+    assert_eq!(after((1, 8), 10), (Some(5), Some((5, 8))), "it is never under half of the tickets");
 }
 
 #[test]
@@ -210,18 +172,28 @@ fn they_neither_start_an_activation_nor_reverse_or_raise_one() {
     }
 }
 
+/// 60 meters say 50 Hz and 40 say 49.8, and the 60 fall silent. They were an island that has gone dark, and the 40 are
+/// the grid. Or they were the grid, and the 40 lie. The votes are the same, so only the end differs.
 #[test]
-#[ignore = "known issue"]
-fn known_survivors_wait_a_minute() {
-    let mut region = Region::of(100, 100);
-    region.run(1000, &[(100, 50_000)]);
-    region.run(3000, &[(40, 49_800), (60, 50_000)]);
-    let waited_ms = region.run(63_000, &[(40, 49_800)]).iter().position(|it| *it == Some(49_800));
-    let waited_ms = waited_ms.expect("it has got worse");
-    assert!(
-        waited_ms < 2000,
-        "known issue: the meters beside a dark island are followed after {waited_ms} ms"
-    );
+fn outvoted_meters_that_are_left_bring_no_command_for_a_minute_and_that_is_said() {
+    for are_liars in [false, true] {
+        let mut region = Region::of(100, 100);
+        region.run(1000, &[(100, 50_000)]);
+        region.run(3000, &[(40, 49_800), (60, 50_000)]);
+        assert!(region.run(1000, &[(40, 49_800)]).iter().flatten().all(|mhz| *mhz == 50_000));
+        for _ in 0..58 {
+            assert_all(&region.run(1000, &[(40, 49_800)]), None);
+            assert_eq!(region.lack(), Some(NoEstimate::Outvoted));
+        }
+        if are_liars {
+            let estimates = region.run(4000, &[(40, 49_800), (60, 50_000)]);
+            assert!(estimates.iter().flatten().all(|mhz| *mhz == 50_000));
+            assert_all(&estimates[1000..], Some(50_000));
+        } else {
+            assert_all(&region.run(4000, &[(40, 49_800)])[2000..], Some(49_800));
+        }
+        assert_eq!(region.lack(), None);
+    }
 }
 
 #[test]

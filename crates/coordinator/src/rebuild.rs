@@ -54,7 +54,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         settings: Settings { restored_to: None, ..settings },
         archived: Some((catalogue, ClusterTime(complete_until.start_ms() * 1000))),
     };
-    let bytes = checksummed::encode(&MAGIC_AND_VERSION, &founding);
+    let bytes = encode(&founding);
     ClusterDir::note_formed(dir);
     let places = if folders.is_empty() { vec![cluster.path.clone()] } else { folders.clone() };
     for folder in places {
@@ -130,6 +130,13 @@ fn readings<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
     files.into_iter().map(|file| file.seal.readings).sum()
 }
 
+/// A founding's own encoding lacks the safeguards, so those follow it.
+fn encode(founding: &Founding) -> Vec<u8> {
+    let mut head = MAGIC_AND_VERSION.to_vec();
+    ciborium::into_writer(founding, &mut head).expect("plain data always encodes");
+    checksummed::encode(&head, &founding.settings.safeguards)
+}
+
 /// None if the folder has no such file, or an empty one.
 pub fn founding(data: &Path) -> Result<Option<Founding>> {
     let path = data.join(FORM_CLUSTER);
@@ -141,10 +148,13 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
         _ => return Ok(None),
     };
     let cbor = checksummed::body(&bytes).and_then(|body| body.strip_prefix(&MAGIC_AND_VERSION));
-    let founding = cbor.and_then(|cbor| ciborium::from_reader(cbor).ok());
+    let mut rest = cbor.unwrap_or_default();
+    let founding = ciborium::from_reader(&mut rest).ok();
     let mut founding: Founding = founding.with_context(|| {
         format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
     })?;
+    // `rebuild` of 0.5.1 wrote none.
+    founding.settings.safeguards = ciborium::from_reader(rest).unwrap_or_default();
     if let Some((catalogue, _)) = &mut founding.archived {
         if let Some(periods) = cbor.and_then(crate::legacy::periods_of_founding) {
             catalogue.periods = periods;
@@ -159,6 +169,15 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_file_has_the_archives_ratings() {
+        let (data, mut settings) = (tempfile::tempdir().unwrap(), Settings::new(1, Default::default()));
+        settings.safeguards.rate(0, Some(400_000)).unwrap();
+        let written = Founding::new([].into(), nordlicht_core::Roster::numbered(&[1], 1), settings);
+        fs::write(data.path().join(FORM_CLUSTER), encode(&written)).unwrap();
+        assert_eq!(founding(data.path()).unwrap().unwrap().settings, written.settings);
+    }
 
     #[test]
     fn a_file_that_is_cut_within_its_first_bytes_forms_no_empty_cluster() {

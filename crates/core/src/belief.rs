@@ -1,37 +1,17 @@
-//! How far one device's word is believed. The roster has no ratings, and a figure in the wrong unit outweighs a whole feeder.
+//! How far one device's word is believed. A figure in the wrong unit outweighs a whole feeder.
 
-use nordlicht_wire::{Claim, FeederId, Values};
 use serde::{Deserialize, Serialize};
-
-use crate::Settings;
 
 /// Stores are sorted by the logarithm of their seconds. The last band has all that last six days or more.
 const BANDS: usize = 20;
 
-/// The most that a device of this feeder is believed to draw, feed in or offer.
-///
-/// That takes a feeder from one limit to the other. A limit may be set far below what the line carries, so the default counts too.
-pub fn most_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u32 {
-    let default_w = u64::from(settings.limit_w_per_device) * u64::from(enrolled);
-    let across_w = settings.feeder_limit_w(feeder, enrolled).max(default_w).saturating_mul(2);
-    across_w.clamp(Claim::ANY_HOME_W.into(), u32::MAX.into()) as u32
-}
-
-/// Whether a device is [allowed](allows) only so that it can be curtailed. It may as well have all its figures in a wrong unit.
-pub fn is_outsized(most_w: u32, baseline_w: i32) -> bool {
-    baseline_w.unsigned_abs() > most_w
-}
-
-/// Whether a baseline and its headroom, up and down, are believed. They may exceed [`most_w`] if the headroom only takes
-/// the baseline back within it, since a limit may be set in order to curtail that very device. But no reading
-/// could bear out such a baseline beyond [`Values::MAX_POWER_W`].
+/// Whether a baseline and its headroom, up and down, are within a feeder's
+/// [rating](crate::safeguards::Safeguards::largest_device_w). The headroom that undoes the baseline may be that much larger.
 #[inline(always)]
-pub fn allows(most_w: u32, baseline_w: i32, [up_w, down_w]: [u32; 2]) -> bool {
+pub fn allows(rating_w: u32, baseline_w: i32, [up_w, down_w]: [u32; 2]) -> bool {
     let (size_w, [back_w, onward_w]) =
         (baseline_w.unsigned_abs(), if baseline_w < 0 { [down_w, up_w] } else { [up_w, down_w] });
-    (size_w.abs_diff(back_w) <= most_w)
-        & (onward_w <= most_w)
-        & (size_w <= most_w.max(Values::MAX_POWER_W as u32))
+    (size_w <= rating_w) & (size_w.abs_diff(back_w) <= rating_w) & (onward_w <= rating_w)
 }
 
 /// Stores of energy, by how long each lasts at its own power.
@@ -81,15 +61,6 @@ impl Stores {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::settings::Droop;
-
-    #[test]
-    fn a_device_is_believed_up_to_twice_the_higher_of_its_feeders_limit_and_the_default() {
-        let mut settings = Settings::new(1, Droop::default());
-        settings.feeder_limits_w.extend([(1, 10_000), (2, 900_000), (3, u64::MAX)]);
-        assert_eq!([0, 1, 2, 3].map(|it| most_w(&settings, it, 20)), [160_000, 160_000, 1_800_000, u32::MAX]);
-        assert_eq!(most_w(&settings, 0, 1), 100_000);
-    }
 
     #[test]
     fn unlike_stores_count_in_full_and_a_few_vast_ones_do_not() {
@@ -110,10 +81,10 @@ mod tests {
     }
 
     #[test]
-    fn a_larger_device_is_believed_only_if_it_can_be_curtailed() {
-        assert!(allows(100_000, -300_000, [0, 300_000]) && allows(100_000, 300_000, [250_000, 5000]));
+    fn no_device_is_believed_beyond_the_rating_even_if_it_could_be_curtailed() {
         assert!(allows(100_000, -100_000, [100_000, 0]) && allows(100_000, 0, [100_000; 2]));
+        assert!(allows(100_000, 100_000, [200_000, 0]) && allows(300_000, -300_000, [0, 300_000]));
+        assert!(!allows(100_000, -300_000, [0, 300_000]) && !allows(100_000, 300_000, [250_000, 5000]));
         assert!(!allows(100_000, -400_000, [0; 2]) && !allows(100_000, 2000, [2_000_000, 0]));
-        assert!(!allows(100_000, -5_000_000, [0, 5_000_000]));
     }
 }

@@ -20,7 +20,7 @@ use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
 use smallvec::SmallVec;
 
 use crate::Mono;
-use crate::message::census::{Claims, Cover, Covers, Kept, Muster, Return};
+use crate::message::census::{Claims, Cover, Covers, Kept, Return};
 use crate::message::power::Headroom;
 
 /// A relay whose last return of a feeder is so much older than the other's is passed over.
@@ -121,24 +121,6 @@ impl Census {
         self.feeder(feeder).map_or_else(Claims::default, |it| it.fullest)
     }
 
-    /// The fewest of a feeder's enrolled devices that have run, if so many of its seats have ended. With it comes the number of
-    /// revoked seats, once a relay knows of just those ends, and no other that is heard may know more devices.
-    pub fn muster(&self, feeder: FeederId, ended: u32) -> (u32, Option<u32>) {
-        let returns = self.feeder(feeder).map_or(&[][..], |it| &it.returns);
-        let ran = |&Claims { seats, muster, .. }: &Claims| {
-            if muster == Muster::default() {
-                seats
-            } else {
-                muster.ran.saturating_sub(ended.saturating_sub(muster.ended))
-            }
-        };
-        let newest = returns.iter().map(|it| it.came).max().unwrap_or(Mono(0));
-        let musters = returns.iter().filter(|it| it.is_heard(newest)).map(|it| it.claims.muster);
-        let fullest = musters.max_by_key(|it| (it.ran, it.ended == ended));
-        let revoked = fullest.filter(|it| it.ended == ended).map(|it| it.revoked);
-        (returns.iter().map(|it| ran(&it.claims)).max().unwrap_or(0), revoked.or((ended == 0).then_some(0)))
-    }
-
     /// Those that are needed most come first.
     pub fn counted(&self) -> &[Counted] {
         &self.counted
@@ -201,14 +183,6 @@ impl Census {
         let seats = it.claims.decode().map_or(0, |claims| claims.seats);
         let mut known = self.feeder(it.feeder).into_iter().flat_map(|feeder| &feeder.returns);
         known.any(|it| placed.contains(&it.relay) && it.is_heard(now) && !has_far_more(seats, &it.claims))
-    }
-
-    /// Whether just one of its relays is heard.
-    pub fn lacks_a_relay(&self, now: Mono, feeder: FeederId) -> bool {
-        self.placed.get(&feeder).is_some_and(|[one, other]| one != other)
-            && self
-                .feeder(feeder)
-                .is_some_and(|it| it.returns.iter().filter(|it| it.is_heard(now)).count() == 1)
     }
 
     /// The returns that it needs, and that no relay sends any more.
@@ -352,7 +326,7 @@ impl Feeder {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
                 **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
                 if has_far_more(claims.seats, &fullest) {
-                    fullest = Claims { joined: fullest.joined, returned_w: fullest.returned_w, ..*claims };
+                    fullest = Claims { joined: fullest.joined, ..*claims };
                 }
                 used.push(other.register);
                 united.covers.extend_from_slice(&other.covers);

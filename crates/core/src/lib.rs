@@ -20,6 +20,7 @@ pub mod phase_table;
 pub mod products;
 pub mod ranges;
 pub mod roster;
+pub mod safeguards;
 pub mod settings;
 pub mod time;
 pub mod token;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::products::{Amendment, Schedules};
 use crate::roster::Roll;
+use crate::safeguards::Safeguards;
 use crate::{ClusterMap, NodeId, NodeInfo, Owners, Placement, Role, Roster, Settings};
 
 /// A version alone could name two maps, if the coordinators have lost entries of their log.
@@ -40,6 +41,9 @@ pub struct MapUpdate {
     settings: Option<Settings>,
     /// Those that have changed, unless [`Amendment`]s come with it.
     schedules: Schedules,
+    /// If they have changed. They are sent behind the update, where a node of 0.5.1 doesn't look.
+    #[serde(skip)]
+    pub safeguards: Option<Safeguards>,
 }
 
 impl MapUpdate {
@@ -54,8 +58,10 @@ impl MapUpdate {
         let moved = changes(old_map.map_or(&[], |it| &it.placements), placements, |it| *it);
         let old_rolls = old.map_or(&[][..], |old| old.roster.feeders());
         let recounted = changes(old_rolls, new.roster.feeders(), |it| (it.revision(), it.headcounts().len()));
+        let are_new = |it: &&Safeguards| old_map.is_none_or(|old| old.settings.safeguards != **it);
+        let safeguards = Some(&settings.safeguards).filter(are_new).cloned();
         let apart = |settings: &Settings| {
-            let mut rest = settings.clone();
+            let mut rest = Settings { safeguards: Safeguards::default(), ..settings.clone() };
             (std::mem::take(&mut rest.schedules), rest)
         };
         let (schedules, settings) = apart(settings);
@@ -75,7 +81,13 @@ impl MapUpdate {
                 Role::Gateway | Role::Relay => Schedules::default(),
                 _ => schedules.changes_since(&old_schedules.unwrap_or_default()),
             },
+            safeguards,
         }
+    }
+
+    /// With the safeguards that came behind it.
+    pub fn with(self, safeguards: Option<Safeguards>) -> Self {
+        Self { safeguards, ..self }
     }
 
     /// Takes its schedules out, and gives just the quarters in which they differ from those of its base, `old`.
@@ -103,6 +115,7 @@ impl MapUpdate {
         }
         let schedules = base.map(|base| base.map.settings.schedules.clone()).unwrap_or_default();
         let settings = self.settings.or_else(|| Some(base?.map.settings.clone()))?;
+        let safeguards = self.safeguards.or_else(|| Some(base?.map.settings.safeguards.clone()));
         let map = ClusterMap {
             version: self.id.version,
             nodes,
@@ -111,6 +124,7 @@ impl MapUpdate {
             roster_version: self.roster_version,
             settings: Settings {
                 schedules: schedules.patched(self.schedules).amended(amendments)?,
+                safeguards: safeguards.unwrap_or_default(),
                 ..settings
             },
         };

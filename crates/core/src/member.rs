@@ -141,8 +141,10 @@ impl Member {
             }
             _ if self.folder.as_ref().is_some_and(|folder| !folder.is_admitted) => return,
             MemberMessage::Changed { map_version } => self.fetcher.on_offer(now, from, map_version),
-            MemberMessage::Map(update) => self.on_map(now, *update, &[]),
-            MemberMessage::AmendedMap(update, amendments) => self.on_map(now, *update, &amendments),
+            MemberMessage::Map(update, safeguards) => self.on_map(now, update.with(safeguards.0), &[]),
+            MemberMessage::AmendedMap(update, amendments, safeguards) => {
+                self.on_map(now, update.with(safeguards.0), &amendments)
+            }
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }

@@ -171,6 +171,16 @@ fn change_settings(settings: &mut Settings, order: &Order, occasion: Occasion) -
                 None => settings.feeder_limits_w.remove(&feeder),
             };
         }
+        Order::LargestDevice { feeder, watts } => {
+            if usize::from(feeder) >= feeders {
+                return Err(Refusal::NotFound(format!("there is no feeder {feeder}")));
+            }
+            settings.safeguards.rate(feeder, watts)?;
+        }
+        Order::Quorum { region, meters } => {
+            regions(settings, Some(region)).map(drop)?;
+            settings.safeguards.set_quorum(region, meters, occasion.version)?;
+        }
         Order::DefaultLimit { w_per_device } => {
             require(w_per_device > 0, || "the default limit is at least 1 W a device".into())?;
             settings.limit_w_per_device = w_per_device;

@@ -10,6 +10,7 @@ use crate::ClusterTime;
 use crate::message::power::Headroom;
 use crate::products::{Capacity, Committed, NOMINAL_MHZ, Schedules, Trial};
 use crate::ranges::overlap;
+use crate::safeguards::Safeguards;
 
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
 pub const LIMIT_TARGET: f32 = 0.97;
@@ -47,6 +48,9 @@ pub struct Settings {
     /// Gateways and relays are not sent these.
     #[serde(default)]
     pub schedules: Schedules,
+    /// Whoever stores or sends the settings puts these beside them.
+    #[serde(skip)]
+    pub safeguards: Safeguards,
 }
 
 impl Settings {
@@ -78,6 +82,7 @@ impl Settings {
             revoked_tokens: BTreeSet::new(),
             lapsed_tokens: 0,
             schedules: Schedules::default(),
+            safeguards: Safeguards::rated(BTreeMap::new()),
         }
     }
 

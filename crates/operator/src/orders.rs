@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::reply::{AuditPage, Done, Enrolled, Granted};
 use nordlicht_api::request::{
-    Batches, DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint, Stream,
+    Batches, DefaultLimit, Dispatch, Droop, FeederLimit, LargestDevice, NewNode, Quorum, Setpoint, Stream,
 };
 use nordlicht_api::{Target, moment};
 use nordlicht_core::NodeId;
@@ -105,6 +105,25 @@ pub enum Command {
         limit: DefaultLimit,
         #[command(flatten)]
         force: Force,
+    },
+    /// Say how large a feeder's largest device is, if that is over 100 kW. A larger one gets no orders.
+    LargestDevice {
+        #[command(flatten)]
+        cluster: Target,
+        feeder: u16,
+        /// The most that it draws or feeds in.
+        #[arg(long)]
+        watts: u32,
+    },
+    /// Lower the number of meters that a region needs for commands, after devices have gone for good.
+    ///
+    /// It rises again to half of the devices that hold tickets, which last for up to two minutes.
+    Quorum {
+        #[command(flatten)]
+        cluster: Target,
+        region: u16,
+        #[command(flatten)]
+        quorum: Quorum,
     },
     /// Show the last 100,000 orders, with who gave them and when. Of a stream it has only a few setpoints.
     Audit {
@@ -260,6 +279,14 @@ impl Command {
             )?,
             Self::DefaultLimit { cluster, limit, force } => {
                 give(&cluster.client()?, &format!("default-limit{force}"), &limit)?
+            }
+            Self::LargestDevice { cluster, feeder, watts } => give(
+                &cluster.client()?,
+                &format!("feeders/{feeder}/largest-device"),
+                &LargestDevice { largest_device_w: Some(watts) },
+            )?,
+            Self::Quorum { cluster, region, quorum } => {
+                give(&cluster.client()?, &format!("regions/{region}/quorum"), &quorum)?
             }
             Self::Audit { cluster, json } => audit(&cluster.client()?, json)?,
             Self::RevokeToken { cluster, token } => give(

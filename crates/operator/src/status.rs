@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Basis, KeyChange, LoadMark, Node, Region, SiteLoss, Status};
+use nordlicht_api::reply::{Basis, KeyChange, LoadMark, NoEstimate, Node, Region, SiteLoss, Status};
 use nordlicht_core::products::LONGEST_ENDURANCE_MIN;
 use nordlicht_core::{NodeState, Role};
 
@@ -329,7 +329,25 @@ fn remarks(region: &Region) -> Vec<String> {
         let suspended = if region.armed { "" } else { suspended };
         format!("{:+.3} until {}{suspended}", it.activation, moment::text(it.until))
     });
+    let no_estimate = match region.no_estimate {
+        Some(NoEstimate::TooFewMeters) => {
+            "TOO FEW METERS are heard for its quorum. If the others have gone for good, `nordlicht quorum` lowers that"
+        }
+        Some(NoEstimate::Outvoted) => {
+            "only meters are left that the silent ones had OUTVOTED. They may be wrong, so they are followed only after a minute"
+        }
+        None => "",
+    };
+    let oversized = region.oversized.iter().map(|it| {
+        let more = if it.devices > 1 { format!(" and {} more", it.devices - 1) } else { String::new() };
+        format!("device {}{more} on feeder {}", it.device, it.feeder)
+    });
     let remarks = [
+        ("NO COMMANDS: ", no_estimate.to_owned()),
+        (
+            "OVERSIZED, so without orders until its units or `nordlicht largest-device` are right: ",
+            some_of(oversized),
+        ),
         ("setpoint of ", setpoint.unwrap_or_default()),
         (if is_streamed { "streamed setpoint of " } else { "dispatch of " }, dispatch.unwrap_or_default()),
         ("", some_of(counts)),

@@ -430,6 +430,10 @@ impl Reception {
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
         report.gauges.insert("relay_listeners".into(), listeners as f64);
         report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
+        let oversized = self.census.oversized();
+        let devices = oversized.iter().map(|(_, it)| f64::from(it.devices)).fold(0.0, |sum, it| sum + it);
+        report.gauges.insert("relay_oversized_devices".into(), devices);
+        report.obstacles.0.oversized = oversized;
         report.is_starting = self.census.is_copying();
         *report.reached = self.census.reached();
         report.reached.held = self.held.report(now);
@@ -614,7 +618,7 @@ impl Reception {
             }
         };
         let Vote { window, frequency_mhz, is_news, rests, .. } = voter.0.open(frame, &self.key)?;
-        let Voter { region, lot, .. } = voter.0;
+        let Voter { region, lot, device, .. } = voter.0;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
         }
@@ -629,6 +633,7 @@ impl Reception {
         }
         if self.voters.note(voter, window) {
             self.counters.votes += 1;
+            self.census.on_vote(now, seat, device);
             self.regions[usize::from(region)].invitations.on_vote(now, rank);
             self.digester.vote(
                 region,

@@ -18,7 +18,7 @@ const TIDY: Duration = Duration::from_secs(10);
 pub struct Voter {
     seat: Seat,
     pub region: RegionId,
-    device: DeviceId,
+    pub device: DeviceId,
     key: Key,
     pub lot: u32,
     /// The windows for which it is enrolled, and the count of the roster that says so.

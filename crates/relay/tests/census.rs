@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::belief::Stores;
-use nordlicht_core::message::census::{CensusMessage, Cover, Return};
+use nordlicht_core::message::census::{CensusMessage, Cover, Oversized, Return};
 use nordlicht_core::products::{Booking, Product, Quarter, Schedules};
+use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, Lane, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
@@ -361,12 +362,15 @@ fn a_device_that_joins_does_so_once_by_the_time_that_it_is_counted() {
 }
 
 #[test]
-fn a_claim_beyond_belief_gets_no_ticket_until_the_limit_allows_for_it() {
+fn a_claim_beyond_belief_gets_no_ticket_until_the_rating_allows_for_it() {
     let mut world = World::new(14, &SIZES);
     world.devices[0].hello.claim.up_w = 2_000_000;
     world.devices[12].hello.claim.baseline_w = -400_000;
     assert_eq!(world.run(1000), [(11_000, 11_000), (11_000, 11_000), (12_000, 12_000)]);
     world.map.settings.feeder_limits_w.insert(0, 1_000_000);
+    world.configure();
+    assert_eq!(world.run(1500)[0], (11_000, 11_000));
+    world.map.settings.safeguards = Safeguards::rated([(0, 2_000_000)].into());
     world.configure();
     assert_eq!(world.run(1500)[0], (2_011_000, 2_011_000));
 }
@@ -617,13 +621,25 @@ fn a_moved_device_bounds_its_old_feeders_push_until_its_ticket_ends_and_is_sold_
 }
 
 #[test]
-fn a_moved_device_frees_its_room_as_soon_as_it_says_that_it_is_joining() {
-    let mut world = after_a_lost_welcome().0;
-    for (counter, is_joining, most_w) in [(9, false, 12_000), (11, true, 11_000), (13, false, 11_000)] {
-        let hello = Hello { boot: 1, counter, is_joining, ..Hello::default() };
-        world.relays[1].as_mut().unwrap().on_hello(world.now, Seat { feeder: 1, index: 12 }, &hello, false);
-        world.run(400);
-        assert_eq!(world.controller.most(0).up_w, most_w);
+fn a_moved_device_frees_its_room_as_soon_as_it_shows_that_it_has_dropped_its_tickets() {
+    let seat = Seat { feeder: 1, index: 12 };
+    let hello =
+        |counter, missed, is_joining| Hello { boot: 1, counter, missed, is_joining, ..Hello::default() };
+    // It is joining, or says that the welcome has come, or votes from its new seat.
+    for proof in [Some(hello(11, [true; 2], true)), Some(hello(11, [false; 2], false)), None] {
+        let mut world = after_a_lost_welcome().0;
+        let mut most_after = |hello: Option<Hello>| {
+            let relay = world.relays[1].as_mut().unwrap();
+            match hello {
+                Some(hello) => _ = relay.on_hello(world.now, seat, &hello, false),
+                None => relay.on_vote(world.now, seat, 0),
+            }
+            world.run(400);
+            world.controller.most(0).up_w
+        };
+        assert_eq!(most_after(Some(hello(9, [false, true], false))), 12_000);
+        assert_eq!(most_after(proof), 11_000, "{proof:?}");
+        assert_eq!(most_after(Some(hello(13, [true; 2], false))), 11_000);
     }
 }
 
@@ -653,31 +669,31 @@ fn the_demand_of_silent_devices_is_told_for_ten_minutes_through_restarts_unless_
     assert_eq!(lapsed_after(&mut world, 3000), [0, 0]);
 }
 
+/// An inverter of 300 W that states milliwatts sends the same hello as a park of 300 kW.
 #[test]
-fn a_device_that_is_back_within_ten_minutes_is_told_from_a_new_one() {
-    let mut world = World::new(17, &SIZES);
-    world.devices.iter_mut().for_each(|it| it.hello.claim.baseline_w = 700);
-    world.run(1000);
-    for (off_ms, returned_w) in [(30_000, 0), (70_000, 700), (670_000, 700)] {
-        world.devices[0].is_on = false;
-        world.run(off_ms);
-        world.devices[0].is_on = true;
-        world.run(1000);
-        assert_eq!(world.controller.once(0).returned_w, returned_w);
-    }
-}
-
-#[test]
-fn a_device_is_outsized_for_as_long_as_its_feeders_limit_makes_it_so() {
+fn a_device_over_its_feeders_rating_is_named_and_is_in_no_sum_that_calls_for_relief() {
     let mut world = World::new(18, &SIZES);
-    let claim = &mut world.devices[0].hello.claim;
+    let claim = &mut world.devices[3].hello.claim;
     (claim.baseline_w, claim.down_w) = (-300_000, 300_000);
-    for (limit_w, outsized_w) in [(400_000, 0), (140_000, 300_000), (160_000, 0)] {
-        world.map.settings.feeder_limits_w.insert(0, limit_w);
-        world.configure();
-        world.run(500);
-        assert_eq!(world.controller.once(0).outsized.down_w, outsized_w);
-    }
+    world.run(1000);
+    let named = Oversized { devices: 1, example: 3, demand_w: [0, 300_000] };
+    let claims = world.controller.once(0);
+    assert_eq!((claims.oversized, claims.seats, claims.baseline_w, claims.lapsed_w), (named, 11, 0, [0; 2]));
+    assert!(world.devices[3].tickets.is_empty());
+    assert_eq!(world.relays[0].as_ref().unwrap().oversized(), [(0, named)]);
+
+    world.map.settings.safeguards = Safeguards::rated([(0, 300_000)].into());
+    world.configure();
+    world.run(1500);
+    let claims = world.controller.once(0);
+    assert_eq!((claims.oversized.devices, claims.baseline_w, claims.total().down_w), (0, -300_000, 300_000));
+
+    // Its ticket outlasts its rating.
+    world.map.settings.safeguards = Safeguards::rated([].into());
+    world.configure();
+    world.devices.remove(3);
+    world.run(500);
+    assert_eq!((world.controller.once(0).oversized, world.controller.most(0).down_w), (named, 300_000));
 }
 
 #[test]

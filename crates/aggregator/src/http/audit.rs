@@ -133,6 +133,13 @@ fn in_words(order: &Order) -> String {
             format!("return feeder {feeder} to the default limit")
         }
         Order::DefaultLimit { w_per_device } => format!("default limit {w_per_device} W for each device"),
+        Order::LargestDevice { feeder, watts: Some(watts) } => {
+            format!("largest device of feeder {feeder}: {watts} W")
+        }
+        Order::LargestDevice { feeder, watts: None } => {
+            format!("largest device of feeder {feeder}: the default")
+        }
+        Order::Quorum { region, meters } => format!("quorum of {meters} meters in region {region}"),
         Order::RevokeToken { id } => format!("revoke token {id:016x}"),
         Order::Enrol { upload: 0, parts: 0 } => "recovery of the roster".to_owned(),
         Order::Enrol { upload, .. } => format!("enrolment {upload:016x}"),

@@ -85,6 +85,7 @@ async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
             setpoint_until: manual.map(|manual| manual.until),
             dispatch: caller.view.dispatch(id),
             batches: region.batches,
+            quorum: Some(set.safeguards.quorum(id).meters).filter(|it| *it > 0),
         }
     });
     Ok(Json(Settings {
@@ -92,6 +93,7 @@ async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
         regions: regions.collect(),
         limit_w_per_device: set.limit_w_per_device,
         feeder_limits_w: set.feeder_limits_w.clone(),
+        largest_device_w: set.safeguards.largest_device_w.clone().unwrap_or_default(),
         revoked_tokens: set.revoked_tokens.iter().map(|id| format!("{id:016x}")).collect(),
     }))
 }

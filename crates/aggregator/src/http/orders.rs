@@ -7,7 +7,9 @@ use axum::extract::Path;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use nordlicht_api::reply::{Done, Granted, Preview};
-use nordlicht_api::request::{Batches, DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
+use nordlicht_api::request::{
+    Batches, DefaultLimit, Droop, FeederLimit, LargestDevice, NewNode, Quorum, Setpoint,
+};
 use nordlicht_core::message::admin::{Figures, Order, Refusal, Reply, Request};
 use nordlicht_core::{NodeId, settings};
 use nordlicht_runtime::NodeSpec;
@@ -57,6 +59,8 @@ pub fn routes() -> Routes {
         .routes(routes!(resume))
         .routes(routes!(feeder_limit))
         .routes(routes!(default_limit))
+        .routes(routes!(largest_device))
+        .routes(routes!(quorum))
         .routes(routes!(revoke_token))
         .routes(routes!(add_node))
         .routes(routes!(drain_node))
@@ -252,6 +256,21 @@ async fn feeder_limit(caller: Operator, Path(id): Path<u16>, body: Bytes) -> Out
     responses((status = OK, body = Done)))]
 async fn default_limit(caller: Operator, body: Bytes) -> Outcome {
     give(caller, Order::DefaultLimit { w_per_device: json::<DefaultLimit>(&body)?.w_per_device }).await
+}
+
+/// Sets the most that one device of a feeder is believed to draw or feed in. A larger one gets no orders. Operator.
+#[utoipa::path(post, path = "/v1/feeders/{id}/largest-device", request_body = LargestDevice,
+    responses((status = OK, body = Done)))]
+async fn largest_device(caller: Operator, Path(id): Path<u16>, body: Bytes) -> Outcome {
+    give(caller, Order::LargestDevice { feeder: id, watts: json::<LargestDevice>(&body)?.largest_device_w })
+        .await
+}
+
+/// Sets the fewest meters that may command a region. It rises again to half of the devices that hold tickets. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/quorum", request_body = Quorum,
+    responses((status = OK, body = Done)))]
+async fn quorum(caller: Operator, Path(id): Path<u16>, body: Bytes) -> Outcome {
+    give(caller, Order::Quorum { region: id, meters: json::<Quorum>(&body)?.meters }).await
 }
 
 /// Ends a token, by its id in hexadecimal, and answers once no aggregator honours it. Admin.

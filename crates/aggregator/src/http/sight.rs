@@ -70,6 +70,7 @@ impl Sight {
             region.activation =
                 region.activation.map(|it| shown(it).unwrap_or_else(|| asked_share(&region.window)));
             region.energy = None;
+            region.oversized.clear();
             region.withheld_feeders = Some(WithheldFeeders {
                 disagreeing: take(&mut region.disagreeing_feeders).len(),
                 limited: take(&mut region.limited_feeders).len(),

@@ -7,6 +7,7 @@ pub(crate) mod health;
 pub(crate) mod in_force;
 mod key_change;
 pub(crate) mod marks;
+mod obstacles;
 mod products;
 mod question;
 pub(crate) mod reader;

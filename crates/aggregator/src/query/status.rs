@@ -114,6 +114,8 @@ impl View {
                 .map_or(lease.holder.index, |it| it.controller)
         };
         Region {
+            no_estimate: self.no_estimate(window.id).filter(|_| command.is_none()),
+            oversized: self.oversized(window.id),
             window,
             epoch: lease.map_or(0, |lease| lease.epoch.0).max(epoch),
             controller: lease.map(holder),

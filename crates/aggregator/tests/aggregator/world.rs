@@ -567,7 +567,10 @@ impl World {
                     let id = MapId { version: self.map.version, checksum: 0 };
                     let edition =
                         Edition { id, map: self.map.clone(), roster: Arc::new(self.roster.clone()) };
-                    MemberMessage::Map(Box::new(MapUpdate::between(None, &edition, Role::Aggregator)))
+                    MemberMessage::Map(
+                        Box::new(MapUpdate::between(None, &edition, Role::Aggregator)),
+                        Default::default(),
+                    )
                 }
                 Message::Windows(WindowsMessage::Refill { region, id, from })
                     if !self.cuts.contains(&(to.index, index)) =>

@@ -14,9 +14,10 @@ mod suspects;
 use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::census::{Muster, Tally};
 use nordlicht_core::message::digest::Vote;
+use nordlicht_core::message::obstacles::NoEstimate;
 use nordlicht_core::panel::{ALL_RANKS, NOMINAL_QUOTA, Panel, RESTING_QUOTA};
+use nordlicht_core::safeguards::Quorum;
 use nordlicht_wire::{FeederId, MAX_HOLD_MS, WINDOW_MS};
 
 use self::members::{Member, Members};
@@ -40,8 +41,6 @@ const HEARD_US: u64 = 270_000;
 const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
-/// The fewest meters that speak for a region, unless fewer than twice as many have run, or it has lost a relay.
-const QUORUM: u32 = 16;
 /// A feeder's meters are within so many standard errors of what its members show.
 const SURE_ERRORS: f32 = 3.0;
 /// Devices take this long to find the relay that replaces a dead one.
@@ -75,6 +74,8 @@ struct Census {
     running: f32,
     /// While enough are heard: the newest sample time.
     known_us: Option<u64>,
+    /// Why they are not enough, if the quorum or the suspects are the cause.
+    lack: Option<NoEstimate>,
     /// Too few votes to move the estimate are still enough to stop it from being acted on.
     is_doubted: bool,
     /// Many are heard and few are suspects, so that votes which are calm need no poll.
@@ -89,8 +90,9 @@ pub struct Estimator {
     panel: Panel,
     /// The ranks below it are members.
     ranks: Option<u16>,
-    /// The most devices that have held tickets at one time, less those that have left.
-    tally: Tally,
+    logged: Quorum,
+    /// The most devices that have held tickets at one time, since the quorum was last lowered.
+    most_counted: u32,
     rest: Rest,
     members: Members,
     schedule: Schedule,
@@ -134,40 +136,37 @@ impl Estimator {
 
     /// Takes the number of devices that hold tickets. No others can obey, so those that have never run raise no quorum.
     pub fn on_counted(&mut self, devices: u32) {
-        let enrolled = self.panel.members(ALL_RANKS);
-        self.tally = self.tally.within(enrolled);
-        self.tally.devices = self.tally.devices.max(devices.min(enrolled));
+        self.most_counted = self.most_counted.max(devices).min(self.panel.members(ALL_RANKS));
     }
 
-    /// Takes the sum of the feeders' musters, once all are of its own roster. Only this takes devices off the count.
-    pub fn on_muster(&mut self, muster: Muster) {
-        self.tally = self.tally.as_of(self.panel.members(ALL_RANKS), muster);
-    }
-
-    /// Takes another controller's, or a saved one.
-    pub fn on_tally(&mut self, other: Tally) {
-        if self.tally.devices == 0 {
-            self.tally = other;
+    /// Takes the quorum of the coordinators' log.
+    pub fn on_logged(&mut self, quorum: Quorum) {
+        if std::mem::replace(&mut self.logged, quorum).lowered != quorum.lowered {
+            self.most_counted = 0;
         }
-        let left = other.left_by(self.tally.enrolled, self.tally.revoked);
-        self.on_counted(other.devices.saturating_sub(left));
-        self.tally.moving = self.tally.moving.max(other.moving);
     }
 
-    pub fn tally(&self) -> Tally {
-        self.tally
+    /// What the log should have, if it has less. That holds here already.
+    pub fn raise(&self) -> Option<Quorum> {
+        let raise = Quorum { meters: Quorum::meters_among(self.most_counted), ..self.logged };
+        self.logged.is_raised_by(raise).then_some(raise)
+    }
+
+    /// The fewest meters that speak for the region while it has all its relays. `None` until any device has had a ticket.
+    pub fn quorum(&self) -> Option<u32> {
+        Some(self.raise().unwrap_or(self.logged).meters).filter(|it| *it > 0)
+    }
+
+    /// The devices that are known to have run, as far as any are.
+    pub fn counted(&self) -> Option<u32> {
+        self.quorum().map(|_| self.most_counted.max((2 * self.logged.meters).saturating_sub(1)))
     }
 
     /// Whether so many devices would be too few for the quorum now. If so, there is no estimate until the next census.
     pub fn disowns(&mut self, devices: u32) -> bool {
-        let are_few = devices < QUORUM.min(self.tally.devices.div_ceil(2));
+        let are_few = Some(devices) < self.quorum();
         self.census.known_us = self.census.known_us.filter(|_| !are_few);
         are_few
-    }
-
-    /// The devices by which the quorum goes, once a census has counted any.
-    pub fn counted(&self) -> Option<u32> {
-        Some(self.tally.devices).filter(|it| *it > 0)
     }
 
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
@@ -251,6 +250,12 @@ impl Estimator {
     pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
         let is_fresh = self.census.known_us.is_some_and(|known_us| now.0 < known_us + HEARD_US);
         (is_fresh && !self.census.is_doubted).then_some(self.members.estimate_mhz)
+    }
+
+    /// Why there is no estimate, if the cause is more than a moment's silence.
+    pub fn lack(&self, now: ClusterTime) -> Option<NoEstimate> {
+        let is_doubted = self.census.is_doubted.then_some(NoEstimate::Outvoted);
+        self.census.lack.or(is_doubted).filter(|_| self.frequency_mhz(now).is_none())
     }
 
     /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
@@ -403,14 +408,15 @@ impl Estimator {
         let served = self.schedule.served(&self.members);
         let by_sample =
             u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
-        let expected = asked.min(self.counted().unwrap_or(asked));
+        let expected = asked.min(self.counted().filter(|_| self.most_counted > 0).unwrap_or(asked));
         let wait_us =
             if 2.0 * heard.max(by_sample) as f32 > served * expected as f32 { WINDOW_US } else { ALIVE_US };
         let is_back = now_us >= self.returned_us + wait_us;
         if !is_back || served <= self.served.0 || now_us >= self.served.1 {
             self.served = (served, now_us + REPLACEMENT_US);
         }
-        let quorum = ((QUORUM.min(expected.div_ceil(2)) as f32 * self.served.0) as u32).max(1);
+        let whole_quorum = Quorum::meters_among(asked).min(self.quorum().unwrap_or(Quorum::MOST));
+        let quorum = ((whole_quorum as f32 * self.served.0) as u32).max(1);
         let is_calm =
             |row: &&Member| row.record.far_votes > 0 && row.mhz.abs_diff(NOMINAL_MHZ) <= NORMAL_BAND_MHZ;
         // An estimate of 50 Hz starts nothing, so dissenters that see no disturbance are enough for a dispatch to go on.
@@ -418,9 +424,12 @@ impl Estimator {
             self.members.estimate_mhz == NOMINAL_MHZ
                 && self.members.heard().filter(is_calm).count() as u32 >= quorum
         };
-        let is_enough = self.present(now_us, heard, by_sample) >= quorum
-            && (is_back || self.is_unchanged(now_us, heard))
-            && (heard - abstained >= quorum / 4 || is_harmless());
+        let lack = if self.present(now_us, heard, by_sample) < quorum {
+            Some(NoEstimate::TooFewMeters)
+        } else {
+            (heard - abstained < quorum / 4 && !is_harmless()).then_some(NoEstimate::Outvoted)
+        };
+        let is_enough = lack.is_none() && (is_back || self.is_unchanged(now_us, heard));
         let quota = if is_back { self.panel.ranks(ranks, callable, nominal) } else { self.ranks() };
         let meters = if is_back { alive.max(by_sample) } else { asked } as f32
             / self.panel.share(self.ranks().min(quota));
@@ -441,6 +450,7 @@ impl Estimator {
             meters,
             running,
             known_us,
+            lack: lack.filter(|_| is_back),
             is_doubted: false,
             is_clear,
             lets_rest,
@@ -472,7 +482,7 @@ impl Estimator {
     /// The members that count towards the quorum, of which `heard` were bound to vote. Only a command wakes the others,
     /// so until they have all had their say, those that never rest stand for them.
     fn present(&self, now_us: u64, heard: u32, by_sample: u32) -> u32 {
-        if !self.members.rest || heard >= QUORUM {
+        if !self.members.rest || heard >= Quorum::MOST {
             return heard;
         }
         let voting =

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
@@ -39,7 +40,11 @@ impl Maps {
             Some(last) => last.roster.clone(),
             None => Arc::new(roster.counts(true)),
         };
-        let checksum = crc32c::crc32c(&postcard::to_stdvec(map).expect("plain data always encodes"));
+        let mut bytes = postcard::to_stdvec(map).expect("plain data always encodes");
+        if map.settings.safeguards.are_logged() {
+            bytes = postcard::to_extend(&map.settings.safeguards, bytes).expect("plain data always encodes");
+        }
+        let checksum = crc32c::crc32c(&bytes);
         self.latest.push_back(Edition {
             id: MapId { version: map.version, checksum },
             map: map.clone(),
@@ -61,9 +66,10 @@ impl Maps {
             return None;
         }
         let mut update = Box::new(MapUpdate::between(base, newest, node.role));
+        let safeguards = Trailer(update.safeguards.take());
         let answer = match amends.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
-            Some(amendments) => MemberMessage::AmendedMap(update, amendments),
-            None => MemberMessage::Map(update),
+            Some(amendments) => MemberMessage::AmendedMap(update, amendments, safeguards),
+            None => MemberMessage::Map(update, safeguards),
         };
         if base.is_none() {
             let bytes = postcard::to_stdvec(&answer).expect("plain data always encodes").len();

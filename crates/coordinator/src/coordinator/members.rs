@@ -70,6 +70,9 @@ impl<B: Background> Coordinator<B> {
             {
                 self.warnings.on_answer(now, from, warning, &state, out);
             }
+            (MemberMessage::RaiseQuorums(raises), Some(_)) if from.role == Role::Controller => {
+                self.on_raised_quorums(now, raises.iter().collect(), out)
+            }
             (MemberMessage::Awake { since }, _) => self.shown.hear_awake(now, from, since),
             (MemberMessage::DevicesHad(versions), _) if from.role == Role::Relay => {
                 self.shown.hear_of_devices(now, from, &versions, &state)

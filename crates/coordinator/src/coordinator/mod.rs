@@ -15,6 +15,7 @@ pub mod recovery;
 mod regional;
 mod removals;
 mod requests;
+mod safeguards;
 mod shown;
 mod succession;
 pub mod time;
@@ -43,6 +44,7 @@ use self::planner::{Input, Round};
 use self::recovery::Offers;
 use self::removals::{Holders, Partings};
 use self::requests::{Context, Requests, Spread};
+use self::safeguards::Keeper;
 pub use self::shown::Seen;
 use self::shown::Shown;
 use self::succession::Succession;
@@ -137,6 +139,7 @@ pub struct Coordinator<B = Worker> {
     requests: Requests,
     unsaved_stop: UnsavedStop,
     succession: Succession,
+    safeguards: Keeper,
     /// One for each kind of command that it [insists](Self::insist) on.
     gates: HashMap<Discriminant<Command>, ProposalGate>,
     /// One for all the ways in which an enrolment can leave the queue.
@@ -170,6 +173,7 @@ impl<B: Background> Coordinator<B> {
             boot,
             started: now,
             first_voters: Voters { current, ..Voters::default() },
+            safeguards: Keeper::new(setup.founding.as_deref()),
             founding: setup.founding,
             state: Arc::default(),
             term: 0,
@@ -506,6 +510,7 @@ impl<B: Background> Coordinator<B> {
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
         self.upgrade(now, cluster, out);
+        self.keep_safeguards(now, cluster, out);
         self.commit_folders(now, cluster, out);
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
             self.insist(now, voters.version, step, out);

@@ -33,10 +33,12 @@ fn some_regions(old: &State, new: &State) -> Option<BTreeSet<RegionId>> {
         schedules: Default::default(),
         revoked_tokens: BTreeSet::new(),
         lapsed_tokens: 0,
+        safeguards: Default::default(),
         ..settings.clone()
     };
     let own = (0..after.regions.len() as RegionId).filter(|&id| {
         before.regions.get(usize::from(id)) != after.regions.get(usize::from(id))
+            || before.safeguards.quorum(id) != after.safeguards.quorum(id)
             || before.schedules.of(id) != after.schedules.of(id)
     });
     let limits = [&before.feeder_limits_w, &after.feeder_limits_w];

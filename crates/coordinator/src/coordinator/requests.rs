@@ -209,6 +209,9 @@ impl Requests {
             request => request,
         };
         let signed = |order| Signed { id, token: token.id, who: token.name.clone(), order, precondition };
+        if request.order().is_some_and(Order::sets_safeguards) {
+            cluster.map.settings.safeguards.require_logged()?;
+        }
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         if is_stop && state.voids(&Order::EmergencyStop { stop: true }, &token.name, &precondition).is_none()
         {

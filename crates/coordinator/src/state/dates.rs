@@ -30,6 +30,8 @@ enum Subject {
     FeederLimit(FeederId),
     DefaultLimit,
     Node(NodeId),
+    LargestDevice(FeederId),
+    Quorum(RegionId),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ impl Given<'_> {
                 .collect(),
             Order::ClearSchedule { region, .. } => self.each(region, Subject::Schedule),
             Order::FeederLimit { feeder, .. } => vec![Subject::FeederLimit(feeder)],
+            Order::LargestDevice { feeder, .. } => vec![Subject::LargestDevice(feeder)],
+            Order::Quorum { region, .. } => vec![Subject::Quorum(region)],
             Order::DefaultLimit { .. } => vec![Subject::DefaultLimit],
             Order::AddNode { node, .. } | Order::DrainNode { node } | Order::RemoveNode { node } => {
                 vec![Subject::Node(node)]

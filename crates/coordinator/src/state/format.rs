@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::{ClusterTime, catalogue};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,9 @@ pub struct Additions {
     /// The version at which the last recovery of the roster ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) recovered: Option<u64>,
+    /// Only in a snapshot. At other times the map's settings have them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    safeguards: Option<Safeguards>,
 }
 
 impl State {
@@ -74,7 +78,12 @@ impl State {
         let mut out = postcard::to_io(self, out).expect("plain data always encodes");
         if self.format >= Format::V5 {
             let catalogue = self.cluster.as_ref().and_then(|it| it.catalogue.additions.clone());
-            ciborium::into_writer(&Additions { catalogue, ..self.additions.clone() }, &mut out)
+            let safeguards = self
+                .cluster
+                .as_ref()
+                .map(|it| it.map.settings.safeguards.clone())
+                .filter(Safeguards::are_logged);
+            ciborium::into_writer(&Additions { catalogue, safeguards, ..self.additions.clone() }, &mut out)
                 .expect("plain data always encodes");
         }
         out
@@ -86,6 +95,8 @@ impl State {
             state.additions = ciborium::from_reader(rest).map_err(io::Error::other)?;
             if let Some(cluster) = &mut state.cluster {
                 Arc::make_mut(&mut cluster.catalogue).additions = state.additions.catalogue.take();
+                Arc::make_mut(&mut cluster.map).settings.safeguards =
+                    state.additions.safeguards.take().unwrap_or_default();
             }
         }
         Ok(state)

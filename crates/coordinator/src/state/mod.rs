@@ -12,6 +12,7 @@ mod precedence;
 mod recovery;
 mod redundancy;
 mod restore;
+mod safeguards;
 mod step;
 mod stops;
 mod streams;
@@ -36,6 +37,7 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 pub use recovery::{Recovery, RecoveryAction, RecoveryStep};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
 pub use restore::Restore;
+pub use safeguards::SafeguardsChange;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 
@@ -195,6 +197,8 @@ pub enum Command {
     },
     /// Since format 6.
     Recover(Arc<RecoveryStep>),
+    /// Since format 6.
+    Safeguards(SafeguardsChange),
 }
 
 impl Command {
@@ -360,6 +364,7 @@ impl State {
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
             Command::Dates { at, are_sure } => step::mark_dates(self, index, at.window(), are_sure),
+            Command::Safeguards(ref change) => self.change_safeguards(index, change),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),
@@ -547,7 +552,8 @@ impl Cluster {
             placements: Vec::new(),
             owners: Vec::new(),
             roster_version: version,
-            settings: founding.settings.clone(),
+            // The log's entry lacks the safeguards, which follow in one of their own.
+            settings: Settings { safeguards: Default::default(), ..founding.settings.clone() },
         };
         // An archive's roster may be newer than its settings.
         let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max();

@@ -23,6 +23,7 @@ mod rest;
 mod restores;
 mod retention;
 mod returns;
+mod safeguards;
 mod sealing;
 mod sealing_apart;
 mod stops;

@@ -250,6 +250,16 @@ pub enum Order {
         capacity_w: i64,
         trial: crate::products::Trial,
     },
+    /// Sets a feeder's rating. None returns it to the default. Since format 6.
+    LargestDevice {
+        feeder: FeederId,
+        watts: Option<u32>,
+    },
+    /// Sets a region's quorum. Its controllers raise that again to half of the devices with tickets. Since format 6.
+    Quorum {
+        region: RegionId,
+        meters: u32,
+    },
 }
 
 /// What an order sets.
@@ -283,6 +293,11 @@ impl Order {
 
     pub fn is_streamed(&self) -> bool {
         matches!(self, Self::Stream { .. })
+    }
+
+    /// Whether it needs [logged](crate::safeguards::Safeguards::are_logged) safeguards.
+    pub fn sets_safeguards(&self) -> bool {
+        matches!(self, Self::LargestDevice { .. } | Self::Quorum { .. })
     }
 
     /// Whether it is a resume or an arming.
@@ -341,8 +356,9 @@ impl Order {
                 Subject::Region(Some(region))
             }
             Self::Schedule { .. } | Self::ClearSchedule { .. } => Subject::Schedules,
+            Self::Quorum { region, .. } => Subject::Region(Some(region)),
             Self::DefaultLimit { .. } => Subject::Region(None),
-            Self::FeederLimit { feeder, .. } => Subject::Feeder(feeder),
+            Self::FeederLimit { feeder, .. } | Self::LargestDevice { feeder, .. } => Subject::Feeder(feeder),
             Self::RevokeToken { id } => Subject::Token(id),
             Self::Enrol { .. } => Subject::Roster,
             Self::AddNode { .. } | Self::DrainNode { .. } | Self::RemoveNode { .. } => Subject::Nodes,

@@ -5,16 +5,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, KeyList, Window};
+use nordlicht_wire::{FeederId, KeyList, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::lease::Stamp;
+use super::obstacles::Obstacles;
+use super::packed::{Packed, Trailer};
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::folder::{FolderSeen, Verdict};
 use crate::map_update::{MapId, MapUpdate};
 use crate::products::Amendment;
+use crate::safeguards::{Quorum, Safeguards};
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Settings, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub enum MemberMessage {
     FetchMap {
         held: Option<MapId>,
     },
-    Map(Box<MapUpdate>),
+    Map(Box<MapUpdate>, Trailer<Option<Safeguards>>),
     /// A coordinator whose roster is older than `version` stays silent. `id` is 0 unless a client waits.
     AskRoster {
         id: u64,
@@ -116,7 +119,7 @@ pub enum MemberMessage {
         boot: u64,
     },
     /// A `Map`, with just the changed quarters of its schedules.
-    AmendedMap(Box<MapUpdate>, Vec<Amendment>),
+    AmendedMap(Box<MapUpdate>, Vec<Amendment>, Trailer<Option<Safeguards>>),
     /// A relay to the controllers, with each report, once keys have been rotated.
     CommandKeys(CommandKeys),
     /// A gateway to a few others, by the way that copies take. So they know of a cut before they are paired.
@@ -148,6 +151,8 @@ pub enum MemberMessage {
         boot: u64,
         verdict: Verdict,
     },
+    /// A controller to the coordinators, until its map has them.
+    RaiseQuorums(Packed<(RegionId, Quorum)>),
 }
 
 /// The keys whose commands a relay tells devices to obey, and the number of that list.
@@ -178,7 +183,7 @@ pub struct Warning {
 impl MemberMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Map(_)
+            Self::Map(..)
             | Self::AmendedMap(..)
             | Self::AskRoster { .. }
             | Self::Roster { .. }
@@ -291,6 +296,8 @@ pub struct Report {
     pub unheard_coordinators: Box<[u16]>,
     /// A relay's or a gateway's.
     pub reached: Box<Reached>,
+    /// It must stay the last field.
+    pub obstacles: Box<Trailer<Obstacles>>,
 }
 
 /// What a relay's devices say of it in their hellos, to it or to their other relay.

@@ -10,6 +10,7 @@ pub mod digest;
 pub mod history;
 pub mod lease;
 pub mod member;
+pub mod obstacles;
 pub mod packed;
 pub mod power;
 pub mod query;

@@ -130,9 +130,49 @@ impl<'de> Deserialize<'de> for Padding {
     }
 }
 
+/// The place of so many numbers that an earlier release sends and reads. They are sent as 0, and skipped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retired<const COUNT: usize>;
+
+impl<const COUNT: usize> Serialize for Retired<COUNT>
+where
+    [u64; COUNT]: Serialize,
+{
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        [0_u64; COUNT].serialize(serializer)
+    }
+}
+
+impl<'de, const COUNT: usize> Deserialize<'de> for Retired<COUNT>
+where
+    [u64; COUNT]: Deserialize<'de>,
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <[u64; COUNT]>::deserialize(deserializer).map(|_| Self)
+    }
+}
+
+/// The last field of a message, which an earlier release neither sends nor reads. Without it, the default arrives.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Trailer<T>(pub T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailer<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_with_a_trailer_and_one_without_are_read_by_either_release() {
+        let [old, new] = [postcard::to_stdvec(&7_u8), postcard::to_stdvec(&(7_u8, Trailer(Some(900))))]
+            .map(Result::unwrap);
+        let trailer = |bytes| postcard::from_bytes::<(u8, Trailer<Option<i32>>)>(bytes).unwrap().1.0;
+        assert_eq!((trailer(&old), trailer(&new), postcard::from_bytes(&new)), (None, Some(900), Ok(7_u8)));
+    }
 
     #[test]
     fn items_fill_each_list_and_come_back_in_order() {

@@ -170,7 +170,7 @@ impl Gateway {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
             let table = roll.table()?;
             let enrolled = table.seats() - table.ended_count();
-            let most_w = nordlicht_core::belief::most_w(&map.settings, feeder, enrolled);
+            let most_w = map.settings.safeguards.largest_device_w(feeder);
             let load = owned.intake.headrooms.load(feeder, time, table, most_w)?;
             let limit_w = || map.settings.feeder_limit_w(feeder, enrolled);
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));

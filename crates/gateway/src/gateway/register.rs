@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::message::census::{Ask, CensusMessage, Excerpt};
-use nordlicht_core::{Message, Mono, Outbox, Role, belief};
+use nordlicht_core::{Message, Mono, Outbox, Role};
 
 use super::Gateway;
 
@@ -21,7 +21,7 @@ impl Gateway {
                 continue;
             };
             if sums_loads {
-                let rating_w = belief::most_w(&map.settings, feeder, table.seats() - table.ended_count());
+                let rating_w = map.settings.safeguards.largest_device_w(feeder);
                 headrooms.follow_register(now, placement.relays, table, rating_w);
             }
             if !sums_loads || has_skipped {

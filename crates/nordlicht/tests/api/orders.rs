@@ -68,6 +68,28 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
 }
 
 #[test]
+fn ratings_and_quorums_are_set_checked_shown_and_audited() {
+    let cluster = Cluster::start();
+    let settings = || cluster.client.get::<serde_json::Value>("/v1/settings").ok();
+    eventually("the logged quorum", || settings().filter(|it| it["regions"][0]["quorum"].as_u64() > Some(1)));
+    assert!(cluster.refused("largest-device 1 --watts 400").contains("is in watts"));
+    assert!(cluster.refused("largest-device 99 --watts 400000").contains("no feeder 99"));
+    assert!(cluster.refused("quorum 0 --meters 0").contains("1 to 16"));
+    cluster.run("largest-device 1 --watts 400000");
+    cluster.run("quorum 0 --meters 1");
+    // The running devices raise the quorum again.
+    eventually("the rating", || {
+        settings().filter(|it| {
+            it["largest_device_w"]["1"] == 400_000 && it["regions"][0]["quorum"].as_u64() > Some(1)
+        })
+    });
+    let audit = cluster.json("audit --json");
+    let orders =
+        Vec::from_iter(audit.as_array().unwrap().iter().map(|entry| entry["order"].as_str().unwrap()));
+    assert_eq!(orders, ["largest device of feeder 1: 400000 W", "quorum of 1 meters in region 0"]);
+}
+
+#[test]
 fn an_enrolment_is_all_or_nothing_and_coverage_follows_it_from_its_window_on() {
     let cluster = Cluster::start();
     let rows: String = (DEVICES..DEVICES + 100).map(|device| format!("{device};0\r\n")).collect();

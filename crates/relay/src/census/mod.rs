@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use nordlicht_core::message::census::{Ask, CensusMessage, Entry, Excerpt};
+use nordlicht_core::message::census::{Ask, CensusMessage, Entry, Excerpt, Oversized};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::settings::LIMIT_TARGET;
@@ -64,6 +64,14 @@ impl Feeder {
     }
 }
 
+/// A device's claim on a seat that has ended.
+#[derive(Clone, Copy)]
+struct Leaving {
+    former: Seat,
+    /// This relay has welcomed the device to another seat.
+    is_welcomed: bool,
+}
+
 /// Another relay that has some of its feeders.
 #[derive(Default)]
 struct Partner {
@@ -109,7 +117,7 @@ pub struct Census {
     feeders_in_all: usize,
     rolls: BTreeMap<RegionId, Rolls>,
     /// The devices that have a claim on a seat which has ended. Each pushes by that until it is welcomed or turned away.
-    leaving: FxHashMap<DeviceId, Seat>,
+    leaving: FxHashMap<DeviceId, Leaving>,
     newcomers: Vec<(DeviceId, Seat)>,
     partners: BTreeMap<u16, Partner>,
     readers: Readers,
@@ -171,15 +179,17 @@ impl Census {
             if let Some(table) = roll.table()
                 && register.set_table(table)
             {
-                self.leaving.retain(|_, seat| seat.feeder != id);
+                self.leaving.retain(|_, it| it.former.feeder != id);
                 let ended =
                     register.claimants().filter(|(index, device)| table.holder(*index) != Some(*device));
-                self.leaving.extend(ended.map(|(index, device)| (device, Seat { feeder: id, index })));
+                self.leaving.extend(ended.map(|(index, device)| {
+                    (device, Leaving { former: Seat { feeder: id, index }, is_welcomed: false })
+                }));
             }
             register.rank = rank;
             let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
             let (enrolled, settings) = (roll.open(), &map.settings);
-            register.set_rating_w(belief::most_w(settings, id, enrolled));
+            register.set_rating_w(settings.safeguards.largest_device_w(id));
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
             let has_watts = settings.schedules.from(roll.region, ClusterTime(0)).next().is_some()
@@ -234,12 +244,29 @@ impl Census {
     /// Notes that a device has left its former seat, unless that is this one.
     fn leave(&mut self, now: Mono, hello: &Hello, seat: Option<Seat>) {
         let Hello { device, boot, counter, missed, is_joining, .. } = *hello;
-        if let Some(former) = self.leaving.remove(&device).filter(|former| Some(*former) != seat)
+        let leaving = self.leaving.remove(&device).filter(|it| Some(it.former) != seat);
+        let Some(Leaving { former, is_welcomed }) = leaving else { return };
+        let Some(Feeder { register, .. }) = self.feeders.get_mut(former.feeder) else { return };
+        register.enter(
+            now,
+            Entry { seat: former.index, device, hello: (boot, counter), missed, ..Entry::default() },
+        );
+        if is_joining || is_welcomed && missed == [false; 2] {
+            register.release(now, former.index, device);
+        } else if register.has_ticket(former.index) {
+            self.leaving.insert(device, Leaving { former, is_welcomed: true });
+        }
+    }
+
+    /// Takes a genuine vote. A device that votes from another seat has had its welcome, and dropped its old tickets.
+    #[inline]
+    pub fn on_vote(&mut self, now: Mono, seat: Seat, device: DeviceId) {
+        if let Some(&Leaving { former, .. }) = self.leaving.get(&device)
+            && former.feeder != seat.feeder
             && let Some(feeder) = self.feeders.get_mut(former.feeder)
         {
-            self.leaving.extend(feeder.register.has_ticket(former.index).then_some((device, former)));
-            let (seat, hello) = (former.index, (boot, counter));
-            feeder.register.enter(now, Entry { seat, device, hello, missed, is_joining, ..Entry::default() });
+            feeder.register.release(now, former.index, device);
+            self.leaving.remove(&device);
         }
     }
 
@@ -261,13 +288,13 @@ impl Census {
         self.leave(now, hello, Some(seat));
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
-        let (id, most_w) = (feeder.id, feeder.register.rating_w());
-        if !belief::allows(most_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
+        let (id, rating_w) = (feeder.id, feeder.register.rating_w());
+        if !belief::allows(rating_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
             self.disbelieved += 1;
             if now >= self.next_warning {
                 self.next_warning = now + WARNING_EVERY;
                 tracing::warn!(
-                    "device {device} gets no orders, since it claims over {most_w} W. Check its units, or raise the limit of feeder {id}"
+                    "device {device} gets no orders, since it claims over {rating_w} W. Check its units, or rate feeder {id} with `nordlicht largest-device`"
                 );
             }
             feeder.register.enter(now, entry);
@@ -472,6 +499,12 @@ impl Census {
         unreached.sort_unstable();
         let slow = known().map(|it| (it.id, it.register.sums().slow_seats)).filter(|it| it.1 > 0).collect();
         Reached { feeders: known().count() as u32, unreached, slow, ..Reached::default() }
+    }
+
+    /// The feeders that have devices beyond their ratings.
+    pub fn oversized(&self) -> Vec<(FeederId, Oversized)> {
+        let all = self.feeders.all.iter().map(|it| (it.id, it.register.sums().oversized));
+        all.filter(|(_, it)| it.devices > 0).collect()
     }
 
     /// Whether it has yet to copy a register, so that the other relay can't be spared.

@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
-//! A device that was welcomed elsewhere keeps its claim until it says that it is joining, since the welcome may be lost.
+//! A device that was welcomed elsewhere keeps its claim until it shows that it has dropped its tickets, since the welcome may be lost.
 //! A relay with an old roster goes on hearing such a device as of its former seat, so no later claim undoes its leaving.
 
 use std::cmp::Reverse;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::belief::Stores;
 use nordlicht_core::message::census::{
-    Ask, Changes, Claims, Cover, Covers, Entry, Excerpt, Muster, Place, Return, Word,
+    Ask, Changes, Claims, Cover, Covers, Entry, Excerpt, Place, Return, Word,
 };
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::roster::SeatTable;
@@ -46,9 +46,6 @@ pub struct Register {
     table: Option<Arc<SeatTable>>,
     /// Since the last sweep.
     has_new_table: bool,
-    /// The seats that have run, and the most that have had a ticket at one time.
-    ran: u32,
-    most_seats: u32,
     /// `None` once they have changed.
     encoded: Option<Encoded<Claims>>,
     /// Each with the time at which its last ticket runs out.
@@ -84,8 +81,6 @@ impl Register {
             sums,
             table: None,
             has_new_table: false,
-            ran: 0,
-            most_seats: 0,
             covers,
             log,
             log_start: 0,
@@ -146,7 +141,6 @@ impl Register {
         }
         for seat in &mut self.seats {
             let is_held = table.holder(seat.entry.seat) == Some(seat.entry.device);
-            seat.has_run &= is_held;
             // A restore can undo a move.
             if seat.is_left && is_held {
                 self.sums.count(seat, -1);
@@ -156,10 +150,6 @@ impl Register {
         }
         // The sweep forgets the lapsed seats that have ended.
         (self.next_sweep, self.has_new_table) = (Mono(0), true);
-        self.ran = self.seats.iter().filter(|it| it.has_run).count() as u32;
-        let revoked =
-            table.terms().filter(|(_, term)| term.is_revoked()).map(|(seats, _)| seats.len() as u32);
-        self.sums.claims.muster = Muster { ran: 0, ended: table.ended_count(), revoked: revoked.sum() };
         self.encoded = None;
         true
     }
@@ -167,6 +157,14 @@ impl Register {
     /// Takes what a hello to this relay says.
     pub fn enter(&mut self, now: Mono, entry: Entry) {
         self.merge(now, Word { entry, ..Word::default() }, 0);
+    }
+
+    /// Ends the claim of a device that has left this seat, and has dropped its tickets.
+    pub fn release(&mut self, now: Mono, seat: SeatId, device: DeviceId) {
+        if let Some(Seat { entry, .. }) = self.seats.get(seat as usize).filter(|it| it.entry.device == device)
+        {
+            self.enter(now, Entry { claim: None, is_joining: true, life_ms: 0, ..*entry });
+        }
     }
 
     fn merge(&mut self, now: Mono, Word { mut entry, age_ms, mut former_claim }: Word, mut source: u32) {
@@ -185,9 +183,6 @@ impl Register {
         if is_news {
             let now_s = (now.0 / 1_000_000) as u32;
             let last = seat.entry.claim.filter(|_| seat.entry.device == entry.device);
-            if seat.until.is_none() && seat.kept_until.is_some() && ticket_until.is_some() {
-                self.sums.claims.returned_w += entry.claim.and(last).map_or(0, |it| i64::from(it.baseline_w));
-            }
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
             let joins = entry.is_joining && ticket_until.is_some() && now_s >= seat.joined_until_s;
             if let Some(claim) = entry.claim.filter(|_| joins) {
@@ -198,12 +193,6 @@ impl Register {
             let former_claim = former_claim.or(last).filter(|_| !entry.is_joining);
             (seat.is_left, seat.kept_until) = (entry.claim.is_none(), Some(kept_until));
             seat.entry = Entry { claim: entry.claim.or(former_claim), ..entry };
-            if !seat.has_run
-                && ticket_until.is_some()
-                && self.table.as_ref().is_none_or(|it| it.holder(entry.seat) == Some(entry.device))
-            {
-                (seat.has_run, self.ran) = (true, self.ran + 1);
-            }
         }
         seat.until = seat.until.max(ticket_until);
         seat.missing = seat.missing.filter(|_| seat.until.is_some());
@@ -237,8 +226,6 @@ impl Register {
 
     pub fn make_return(&mut self, now: Mono) -> Return {
         self.rounds += 1;
-        self.most_seats = self.most_seats.max(self.sums.claims.seats);
-        self.sums.claims.muster.ran = self.ran.min(self.most_seats);
         let claims = self.encoded.get_or_insert_with(|| self.sums.claims.into()).clone();
         Return {
             feeder: self.feeder,

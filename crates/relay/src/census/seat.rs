@@ -22,8 +22,6 @@ pub struct Seat {
     /// Either relay has welcomed the device to another seat, or turned it away. `entry` keeps its last claim here,
     /// for as long as the device may push by that.
     pub is_left: bool,
-    /// Its device is enrolled, and has had a ticket.
-    pub has_run: bool,
 }
 
 pub fn life_ms(now: Mono, until: Mono) -> u32 {
@@ -42,7 +40,8 @@ impl Seat {
         if self.kept_until.is_none() || has_ticket && self.until.is_none() {
             true
         } else if self.entry.device == entry.device {
-            self.entry.hello < entry.hello || entry.claim.is_none() && !self.is_left
+            let frees_room = entry.is_joining && self.entry.claim.is_some();
+            self.entry.hello < entry.hello || entry.claim.is_none() && (!self.is_left || frees_room)
         } else {
             // A restore can give a seat to another device.
             has_ticket || self.kept_until < Some(kept_until)

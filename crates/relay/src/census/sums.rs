@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::belief::{self, Stores};
-use nordlicht_core::message::census::{Claims, Entry};
+use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_wire::{Claim, DeviceId, Meter, SeatId};
 
@@ -39,7 +39,7 @@ impl Sums {
         // A device that has left knows of no other seat while its hellos say that no relay answers.
         let is_here = !seat.is_left || seat.entry.missed == [true; 2];
         if seat.until.is_some() && is_here && is_believed {
-            return self.count_on(&seat.entry, claim, sign);
+            return self.count_on(claim, sign);
         }
         if seat.until.is_some() {
             self.claims.departing += headroom(claim, sign);
@@ -62,27 +62,15 @@ impl Sums {
     }
 
     /// The same for a seat whose device is expected to obey.
-    fn count_on(&mut self, &Entry { lacks_acks, is_steady, .. }: &Entry, claim: &Claim, sign: i32) {
-        let (Self { claims: sums, stores, rating_w, .. }, headroom) = (self, headroom(claim, sign));
-        if belief::is_outsized(*rating_w, claim.baseline_w) {
-            sums.outsized += headroom;
-        }
+    fn count_on(&mut self, claim: &Claim, sign: i32) {
+        let (Self { claims: sums, stores, .. }, headroom) = (self, headroom(claim, sign));
         sums.seats = sums.seats.strict_add_signed(sign);
         sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
-        if lacks_acks {
-            sums.unacked_seats = sums.unacked_seats.strict_add_signed(sign);
-            sums.unacked_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
-        }
-        if lacks_acks && is_steady {
-            sums.steady_seats = sums.steady_seats.strict_add_signed(sign);
-            sums.steady_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
-        }
         sums.headroom[claim.class as usize] += headroom;
         sums.slow_seats = sums.slow_seats.strict_add_signed(sign * i32::from(claim.is_slow()));
         sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
         if claim.meter != Meter::Quick {
             sums.abstaining_seats = sums.abstaining_seats.strict_add_signed(sign);
-            sums.unacked_abstainers = sums.unacked_abstainers.strict_add_signed(sign * i32::from(lacks_acks));
             sums.abstaining += headroom;
         }
         sums.add_waiting(claim, headroom);

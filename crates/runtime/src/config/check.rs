@@ -146,6 +146,10 @@ impl Fleet {
                 format!("`ids` has {} entries, {distinct} of them distinct, for {devices} devices", ids.len())
             })?;
         }
+        for &watts in self.largest_device_w.values() {
+            let checked = nordlicht_core::safeguards::Safeguards::check_rating(watts);
+            require(checked.is_ok(), || checked.clone().unwrap_err())?;
+        }
         require(self.limit_w_per_device != Some(0), || "`limit_w_per_device` must be above 0".into())
     }
 }

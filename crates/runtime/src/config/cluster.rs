@@ -1,12 +1,14 @@
 //! The cluster file: the one description from which every node's config is made.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
-use nordlicht_wire::{DeviceId, RegionId};
+use nordlicht_wire::{DeviceId, FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ConcentratorConfig, TunnelSpec};
@@ -112,12 +114,23 @@ pub struct Fleet {
     pub ids: Option<Vec<DeviceId>>,
     /// A feeder's load limit for each enrolled device.
     pub limit_w_per_device: Option<u32>,
+    /// By feeder, the most that one device draws or feeds in, where that is not 100 kW. It also counts at the upgrade to 0.6.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub largest_device_w: BTreeMap<FeederId, u32>,
 }
 
 impl Fleet {
     pub fn numbered(sizes: Vec<u32>, regions: RegionId) -> Self {
         let feeders = u16::try_from(sizes.len()).unwrap_or(u16::MAX);
-        Self { regions, feeders, devices: None, sizes: Some(sizes), ids: None, limit_w_per_device: None }
+        Self {
+            regions,
+            feeders,
+            devices: None,
+            sizes: Some(sizes),
+            ids: None,
+            limit_w_per_device: None,
+            largest_device_w: BTreeMap::new(),
+        }
     }
 
     /// The number of devices on each feeder.
@@ -139,6 +152,7 @@ impl Fleet {
     pub fn settings(&self, droop: Droop) -> Settings {
         let mut settings = Settings::new(self.regions, droop);
         settings.limit_w_per_device = self.limit_w_per_device.unwrap_or(settings.limit_w_per_device);
+        settings.safeguards = Safeguards::rated(self.largest_device_w.clone());
         settings
     }
 }
