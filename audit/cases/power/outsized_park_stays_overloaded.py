@@ -15,7 +15,8 @@ from ..steering import RATED_PARK
 @case
 def outsized_park_stays_overloaded(stage: Stage) -> Wrong | None:
     homes = [Appliance(3_000, 10_000, 10_000) for _ in range(19)]
-    cluster, fleet = stage.started([20], appliances=[*homes, Appliance(-300_000, 0, 300_000, kind=3)], tables=RATED_PARK)
+    park = Appliance(-300_000, 0, 300_000, kind=3)
+    cluster, fleet = stage.started([20], appliances=[*homes, park], tables=RATED_PARK)
     limit(cluster, limit_w := 160_000 if stage.control else 100_000, 0)
     time.sleep(25)  # Every device has repeated its report by then.
     fed_w = min(Trace(lambda: -fleet.load_w(), 5).values)

@@ -433,9 +433,9 @@ impl Reception {
         let oversized = self.census.oversized();
         let devices = oversized.iter().map(|(_, it)| f64::from(it.devices)).fold(0.0, |sum, it| sum + it);
         report.gauges.insert("relay_oversized_devices".into(), devices);
-        report.obstacles.0.oversized = oversized;
         report.is_starting = self.census.is_copying();
         *report.reached = self.census.reached();
+        report.reached.obstacles.0.oversized = oversized;
         report.reached.held = self.held.report(now);
         report.reached.frames = hellos + shed_hellos + votes;
         // Devices miss the answers to hellos that it sheds, and another relay would shed them too.

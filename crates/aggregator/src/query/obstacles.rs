@@ -11,7 +11,7 @@ use crate::query::view::View;
 
 impl View {
     fn obstacles(&self, role: Role) -> impl Iterator<Item = &Obstacles> {
-        self.map.with_role(role).filter_map(|(node, _)| Some(&self.report(node)?.obstacles.0))
+        self.map.with_role(role).filter_map(|(node, _)| Some(&self.report(node)?.reached.obstacles.0))
     }
 
     /// A controller that is cut off hears too few meters too, so the word of one that hears enough comes first.

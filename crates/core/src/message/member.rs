@@ -294,10 +294,8 @@ pub struct Report {
     pub peers: Box<[(u16, bool)]>,
     /// A controller's or coordinator's: the coordinators that it has not heard for [`Self::UNHEARD_AFTER`].
     pub unheard_coordinators: Box<[u16]>,
-    /// A relay's or a gateway's.
+    /// It must stay the last field, since it ends in a trailer.
     pub reached: Box<Reached>,
-    /// It must stay the last field.
-    pub obstacles: Box<Trailer<Obstacles>>,
 }
 
 /// What a relay's devices say of it in their hellos, to it or to their other relay.
@@ -314,6 +312,8 @@ pub struct Reached {
     pub slow: Vec<(FeederId, u32)>,
     /// A gateway fills only this: for each of its feeders, the `devices` of its last [`super::control::Load`].
     pub heard: Box<[(FeederId, u32)]>,
+    /// A controller fills only this.
+    pub obstacles: Trailer<Obstacles>,
 }
 
 /// Devices of one feeder that obey no command, since they have saved a stop that is later than its arming.

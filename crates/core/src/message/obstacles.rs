@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::census::Oversized;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Obstacles {
     /// A relay's.
     pub oversized: Vec<(FeederId, Oversized)>,

@@ -153,7 +153,7 @@ where
 }
 
 /// The last field of a message, which an earlier release neither sends nor reads. Without it, the default arrives.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Trailer<T>(pub T);
 
 impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailer<T> {

@@ -146,7 +146,10 @@ impl Fleet {
                 format!("`ids` has {} entries, {distinct} of them distinct, for {devices} devices", ids.len())
             })?;
         }
-        for &watts in self.largest_device_w.values() {
+        for (feeder, &watts) in &self.largest_device_w {
+            require(feeder.parse::<u16>().is_ok(), || {
+                format!("the keys of `largest_device_w` are the numbers of feeders, and not {feeder:?}")
+            })?;
             let checked = nordlicht_core::safeguards::Safeguards::check_rating(watts);
             require(checked.is_ok(), || checked.clone().unwrap_err())?;
         }

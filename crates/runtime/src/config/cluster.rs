@@ -8,7 +8,7 @@ use anyhow::Result;
 use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
-use nordlicht_wire::{DeviceId, FeederId, RegionId};
+use nordlicht_wire::{DeviceId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ConcentratorConfig, TunnelSpec};
@@ -116,7 +116,7 @@ pub struct Fleet {
     pub limit_w_per_device: Option<u32>,
     /// By feeder, the most that one device draws or feeds in, where that is not 100 kW. It also counts at the upgrade to 0.6.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub largest_device_w: BTreeMap<FeederId, u32>,
+    pub largest_device_w: BTreeMap<String, u32>,
 }
 
 impl Fleet {
@@ -152,7 +152,8 @@ impl Fleet {
     pub fn settings(&self, droop: Droop) -> Settings {
         let mut settings = Settings::new(self.regions, droop);
         settings.limit_w_per_device = self.limit_w_per_device.unwrap_or(settings.limit_w_per_device);
-        settings.safeguards = Safeguards::rated(self.largest_device_w.clone());
+        let ratings = self.largest_device_w.iter().filter_map(|(id, watts)| Some((id.parse().ok()?, *watts)));
+        settings.safeguards = Safeguards::rated(ratings.collect());
         settings
     }
 }

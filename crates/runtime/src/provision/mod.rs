@@ -427,7 +427,15 @@ impl ClusterDir {
                 Initial { fleet: spec.fleet.clone(), droop: spec.droop, founders: spec.nodes.clone() };
             write_toml(&path, "The state in which the cluster began.", &first, PUBLIC)?;
         }
-        let initial: Initial = crate::files::Source::read(&path)?.parse()?;
+        let mut initial: Initial = crate::files::Source::read(&path)?.parse()?;
+        // A cluster of 0.5.1 began without ratings, and logs these at its upgrade.
+        if initial.fleet.largest_device_w.is_empty() && !spec.fleet.largest_device_w.is_empty() {
+            initial.fleet.largest_device_w = spec.fleet.largest_device_w.clone();
+            crate::eprintln!(
+                "note: `largest_device_w` counts only at the first start and at the upgrade to 0.6; at any other \
+                 time use `nordlicht largest-device`"
+            );
+        }
         ensure!(
             (&initial.fleet, initial.droop) == (&spec.fleet, spec.droop),
             "[fleet] or [droop] differs from {}; they only describe a cluster's first start, so change a \
