@@ -1,32 +1,28 @@
 """After a power cut of all, the wall clocks are an hour behind, and are then set right.
 
-Cluster time must make up that hour at a pace that takes a day at most. In the control they are right at once.
+The other world looks the same: the clocks were right, and are then set an hour wrong. So cluster time may not jump, and
+every window since the power cut must be marked `time_unsure`. In the control the clocks stay as they are.
 """
-
-import time
 
 from harness import wait_for
 from harness.api import now_ms
 from harness.procedures import power_cut
 
-from ..case import Stage, Wrong, case, verdict
-
-WATCH_S = 30
+from ..case import Stage, Wrong, case, need, verdict
 
 
 @case
 def wrong_hour_stays_for_months(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([4], drill=True, minute=-120)
-    power_cut(cluster, fleet, 0 if stage.control else -60)
-    cluster.set_wall_clocks(0)
-
-    def behind_s() -> float:
-        return min(-wait_for("the time", lambda: now_ms(cluster)) / 1000 + time.time() for _ in range(5))
-
-    before = behind_s()
-    time.sleep(WATCH_S)
-    after = behind_s()
-    return verdict(
-        after < 1 or before - after > before * WATCH_S / 86_400,
-        f"cluster time was {before:.2f} s behind the right wall clocks, and {WATCH_S} s later {after:.2f} s",
-    )
+    power_cut(cluster, fleet, -60)
+    fleet.collect(5)
+    start = wait_for("the time", lambda: now_ms(cluster))
+    fleet.collect(10)
+    cluster.set_wall_clocks(-60 if stage.control else 0)
+    fleet.collect(25)
+    end = now_ms(cluster)
+    if end - start > 600_000:
+        return Wrong("cluster time jumped with the wall clocks")
+    marks = [window["time_unsure"] for window in cluster.pages("/v1/regions/windows?", "windows", start, end - 1000)]
+    need(marks, "there is no window")
+    return verdict(set(marks) == {not stage.control}, f"{sum(marks)} of {len(marks)} windows are `time_unsure`")

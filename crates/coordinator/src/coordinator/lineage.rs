@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
-use nordlicht_wire::Window;
 
 use super::Coordinator;
 use super::background::Background;
@@ -78,19 +77,6 @@ impl<B: Background> Coordinator<B> {
             self.insist(now, history.base, Command::Begin(self.beginning(now, time, None)), out);
         } else if let Some(command) = self.doubt_of_dates(now, time) {
             self.insist(now, self.state.settings_version(), command, out);
-        }
-    }
-
-    /// The entry that begins or ends a time whose dates are unsure, if one is due.
-    fn doubt_of_dates(&self, now: Mono, time: ClusterTime) -> Option<Command> {
-        let settings = &self.cluster()?.map.settings;
-        let is_marked = |from: Window| settings.is_time_unsure(&(from..Window::NEVER));
-        match self.timekeeper.unsure_from.filter(|from| !is_marked(from.window())) {
-            Some(at) => Some(Command::Dates { at, are_sure: false }),
-            None => (self.leader == Some(self.me.index)
-                && settings.time_unsure.last()?.end == Window::NEVER
-                && self.timekeeper.agrees_with_walls(now, self.voters()))
-            .then_some(Command::Dates { at: time, are_sure: true }),
         }
     }
 

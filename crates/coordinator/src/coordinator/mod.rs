@@ -20,6 +20,7 @@ mod shown;
 mod succession;
 pub mod time;
 mod unsaved_stop;
+mod unsure_dates;
 
 use std::collections::HashMap;
 use std::mem::{Discriminant, discriminant};

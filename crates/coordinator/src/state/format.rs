@@ -45,6 +45,9 @@ impl Format {
 #[serde(default)]
 pub struct Additions {
     pub(super) dates: Dates,
+    /// The end of the last blackout after which only the wall clocks gave the time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) resumed_by_wall_clocks: Option<ClusterTime>,
     /// Only in a snapshot. At other times the catalogue has them.
     catalogue: Option<catalogue::Additions>,
     /// By region: when the last setpoint was streamed since the time has been tentative. The audit log has only the first.

@@ -199,6 +199,8 @@ pub enum Command {
     Recover(Arc<RecoveryStep>),
     /// Since format 6.
     Safeguards(SafeguardsChange),
+    /// After a blackout, nothing but the wall clocks gave this time. Since format 6.
+    ResumedByWallClocks(ClusterTime),
 }
 
 impl Command {
@@ -365,6 +367,9 @@ impl State {
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
             Command::Dates { at, are_sure } => step::mark_dates(self, index, at.window(), are_sure),
             Command::Safeguards(ref change) => self.change_safeguards(index, change),
+            Command::ResumedByWallClocks(at) => {
+                self.additions.resumed_by_wall_clocks = self.additions.resumed_by_wall_clocks.max(Some(at))
+            }
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),

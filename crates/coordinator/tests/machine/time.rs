@@ -119,10 +119,10 @@ fn wall_clocks_that_were_set_back_lose_only_the_time_for_which_devices_were_off(
 #[test]
 fn dates_are_unsure_from_when_the_wall_clocks_are_disproved_until_the_time_agrees_with_them() {
     let unsure = |world: &World| world.map().settings.time_unsure.clone();
-    for steps in [[0; 3], [-6, 0, -6]] {
+    for (steps, marks) in [([0; 3], 0), ([-6, 0, 0], 0), ([-6, 0, -6], 1)] {
         let mut world = World::start(founding(2, 2, 4, 1));
         all_dark(&mut world, 8000, 1000, steps);
-        assert_eq!(unsure(&world), []);
+        assert_eq!(unsure(&world).len(), marks, "{steps:?}");
     }
     let mut world = World::start(founding(2, 2, 4, 1));
     let before = ClusterTime(WALL_US + world.now).window();
@@ -135,6 +135,52 @@ fn dates_are_unsure_from_when_the_wall_clocks_are_disproved_until_the_time_agree
     assert_eq!(unsure(&world)[0].end, Window::NEVER);
     world.run(300_000);
     assert!(unsure(&world)[0].end < Window::NEVER && error_ms(&world).abs() < 200);
+}
+
+#[test]
+fn dates_are_unsure_while_most_wall_clocks_disagree_with_the_time() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    for steps in [[3600, 0, 0], [1; 3]] {
+        world.wall_steps_s = steps;
+        world.run(2000);
+        assert_eq!(world.map().settings.time_unsure, []);
+    }
+    let stepped = ClusterTime(WALL_US + world.now).window();
+    for steps in [[3600, 0, -60], [0; 3]] {
+        world.wall_steps_s = steps;
+        world.run(2000);
+    }
+    let [unsure] = &world.map().settings.time_unsure[..] else { panic!("not one unsure time") };
+    assert!(
+        unsure.start.0.abs_diff(stepped.0) <= 2 && unsure.end.0.abs_diff(stepped.0 + 10) <= 3,
+        "{unsure:?}"
+    );
+}
+
+#[test]
+fn the_doubt_goes_back_to_a_blackout_after_which_only_the_wall_clocks_gave_the_time() {
+    for has_survivors in [false, true] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        world.devices = Devices::Running;
+        match has_survivors {
+            true => blackout(&mut world, 8000, [0; 3], |_| true),
+            false => _ = all_dark(&mut world, 8000, 1000, [0; 3]),
+        }
+        let resumed = ClusterTime(WALL_US + world.now).window();
+        // No coordinator that chose the time is left.
+        (0..3).for_each(|index| {
+            blackout(&mut world, 2000, [0; 3], |node| node == Role::Coordinator.node(index))
+        });
+        let stepped = ClusterTime(WALL_US + world.now).window();
+        world.wall_steps_s = [3600; 3];
+        world.run(2000);
+        let [unsure] = &world.map().settings.time_unsure[..] else { panic!("not one unsure time") };
+        let expected = if has_survivors { stepped..stepped.plus(3) } else { resumed.minus(20)..resumed };
+        assert!(
+            expected.contains(&unsure.start) && unsure.end == Window::NEVER,
+            "{unsure:?}, not from {expected:?}"
+        );
+    }
 }
 
 #[test]

@@ -56,6 +56,18 @@ const LATEST_VOTES_US: u64 = 1_000_000;
 const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
 /// A mark is out of date at once when the wall clock has stepped by more.
 const STEP_US: u64 = 50_000;
+/// Dates are unsure once most wall clocks are further than this from cluster time. A leap second is not.
+const DISAGREEMENT_US: u64 = 2_000_000;
+
+/// What bears out the time that a starting coordinator has chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Clocks that had cluster time and ran on: those of nodes, or of a fleet of devices.
+    Survivors,
+    WallClocks,
+    /// The wall clocks were disproved, and no fleet of devices knew better.
+    Nothing,
+}
 
 /// What a coordinator saves about the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,8 +139,8 @@ pub struct Timekeeper {
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
     walls: WallClocks,
-    /// The time that it chose after a blackout, if the wall clocks were disproved and no fleet of devices knew better.
-    pub unsure_from: Option<ClusterTime>,
+    /// The time at which this coordinator set the clock going, unless it took the time from another coordinator.
+    pub chosen: Option<(ClusterTime, Source)>,
 }
 
 impl Timekeeper {
@@ -152,7 +164,7 @@ impl Timekeeper {
             reboots: Reboots::default(),
             led_at: None,
             walls: WallClocks::default(),
-            unsure_from: None,
+            chosen: None,
         }
     }
 
@@ -213,6 +225,13 @@ impl Timekeeper {
         let is_near =
             |voter| self.walls.offset_us(now, voter).filter(|us| us.unsigned_abs() < WINDOW_MS * 1000);
         voters.majority(is_near).is_some()
+    }
+
+    /// Whether either most wall clocks or cluster time must be wrong.
+    pub fn disagrees_with_walls(&self, now: Mono, voters: &Voters) -> bool {
+        let is_far =
+            |voter| self.walls.offset_us(now, voter).filter(|us| us.unsigned_abs() > DISAGREEMENT_US);
+        voters.majority(is_far).is_some()
     }
 
     pub fn guess(&self, now: Mono) -> Guess {
@@ -279,9 +298,10 @@ impl Timekeeper {
         if self.sure_time(now).is_some() || led && self.time(now).is_none() || listening {
             return;
         }
-        let by_survivors = self.by_survivors(now).map(|time| (time, true));
-        if let Some((time, is_sure)) = by_survivors.or_else(|| self.after_blackout(now, voters, served)) {
-            self.unsure_from = (!is_sure).then_some(time);
+        let by_survivors = self.by_survivors(now).map(|time| (time, Source::Survivors));
+        if let Some((time, source)) = by_survivors.or_else(|| self.after_blackout(now, voters, served)) {
+            // A new cluster's clocks are the operator's word, and its whole life would hang on them.
+            self.chosen = Some((time, source)).filter(|_| self.has_run() || source != Source::WallClocks);
             self.clock.start(now, time);
         } else if self.no_device_clocks_since.is_none()
             && self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT)
@@ -290,13 +310,12 @@ impl Timekeeper {
         }
     }
 
-    /// With whether any clock bears it out.
     fn after_blackout(
         &self,
         now: Mono,
         voters: &Voters,
         cluster: Option<&Cluster>,
-    ) -> Option<(ClusterTime, bool)> {
+    ) -> Option<(ClusterTime, Source)> {
         let (floor, clear) = (self.floor(now), self.clear_of_saved_readings(now, cluster.map(|it| &*it.map)));
         let proven = cluster.and_then(|cluster| self.reboots.proven(now, quorum(&cluster.roster)));
         // Liars must be both a quorum of the witnesses and more than the relays' outliers.
@@ -336,8 +355,9 @@ impl Timekeeper {
                 (waited || !self.has_run()).then_some(time)?
             }
         };
+        let source = heard.map(|_| Source::Survivors).or(by_walls.map(|_| Source::WallClocks));
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
-        (time >= floor).then_some((time, heard.or(by_walls).is_some()))
+        (time >= floor).then_some((time, source.unwrap_or(Source::Nothing)))
     }
 
     /// For when the wall clocks are disproved, and the time is known only to be past `earliest`. Devices that are too
