@@ -37,7 +37,12 @@ pub fn await_spare(client: &Client, seconds: u32) -> anyhow::Result<Status> {
                     .iter()
                     .all(|it| it.heard_ms_ago.is_some_and(|ms| ms + REPORTS_LAST_MS < waited_ms)) =>
             {
-                return Ok(status);
+                match client.unreached(&status.nodes) {
+                    nodes if nodes.is_empty() => return Ok(status),
+                    nodes => some_of(
+                        nodes.iter().map(|node| format!("{node} can't be reached at its public address")),
+                    ),
+                }
             }
             Ok(_) => "not every node has reported yet".to_owned(),
             Err(error @ Error::Unavailable(_)) => error.to_string(),
