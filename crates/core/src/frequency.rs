@@ -129,7 +129,13 @@ impl Spread {
         let median = if below == above { median } else { middle_of(below, near) };
         let outer = |first: u32, count: u32, furthest: u16| {
             let mhz = middle_of(first, count);
-            if is_old { mhz } else { mhz & !1 | u16::from(count > 0 && mhz.abs_diff(furthest) > AGREE_MHZ) }
+            let has_far_ones = count > 0 && mhz.abs_diff(furthest) > AGREE_MHZ;
+            // A merge can make this the median, so the lowest bit is set by a step towards the other readings.
+            match mhz {
+                _ if is_old || mhz & 1 == u16::from(has_far_ones) => mhz,
+                _ if mhz < median => mhz + 1,
+                _ => mhz - 1,
+            }
         };
         Self {
             counts: [below, near, above],
@@ -202,6 +208,14 @@ mod tests {
     fn region(feeders: impl Iterator<Item = Vec<u16>>) -> u16 {
         let whole = |mhz: Vec<u16>| mhz.chunks(333).map(Spread::of).reduce(|a, b| Spread::merged([a, b]));
         Spread::merged(feeders.filter_map(whole)).median_mhz().unwrap()
+    }
+
+    #[test]
+    fn a_merged_median_lies_among_the_readings() {
+        for low in [49_696, 49_697] {
+            let parts = [Spread::of(&[low, low, 50_000, 50_000, 50_000]), Spread::of(&[low + 3])];
+            assert!((low..=low + 3).contains(&Spread::merged(parts).median_mhz().unwrap()), "{low}");
+        }
     }
 
     #[test]
