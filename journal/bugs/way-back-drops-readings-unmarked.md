@@ -1,6 +1,6 @@
 # way-back-drops-readings-unmarked
 
-**Open. Found by** a tester of the operator's tools, who took the changelog's way back to 0.5.0: "the backup, with the gateways' folders of that time". No step said to save those.
+**Now an assumption. Found by** a tester of the operator's tools, who took the changelog's way back to 0.5.0: "the backup, with the gateways' folders of that time". No step said to save those.
 
 **Showed:** all readings that were acked since the upgrade were gone, and nothing said so. Played again on both releases, without an archive, with 120 readings from before the upgrade and 120 from after it:
 
@@ -17,4 +17,7 @@ The folders of format 5 that had been set aside still gave all 240 under this re
 
 **Why no fix exists here:** with those folders, no server has a byte that this release has written, and none of its code runs.
 
-**Test:** the case of this name, which is played only by name, with a binary of 0.5.0 in `NORDLICHT_0_5`. It found 1,893 readings missing from pages that were not `stale`. Its control stays on this release, and is right.
+**Since 0.6,** copies of the folders no longer pass for the [committed ones](../committed-folders.md), so the same mistake under this release makes the nodes wait. An older release still can't know.
+
+**Tests:** the case of this name plays both worlds under this release: copies from an earlier moment, and a power cut at that moment. `way-back-names-its-loss` plays the manual's way, by name, with a binary of 0.5 in `NORDLICHT_0_5`.
+The forbidden way to 0.5.0 once left 1,893 readings missing from pages that were not `stale`.

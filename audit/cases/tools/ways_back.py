@@ -50,13 +50,13 @@ def go_back(stage: Stage, cluster: Deployment, old: Path) -> None:
 
 
 @case_by_name(cores=2)
-def way_back_drops_readings_unmarked(stage: Stage) -> Wrong | None:
-    """Back to 0.5.0, in $NORDLICHT_0_5, on copies of its folders. No acked reading may be missing from a sound page."""
+def way_back_names_its_loss(stage: Stage) -> Wrong | None:
+    """Back to 0.5, in $NORDLICHT_0_5, by the manual's way. No acked reading may be missing from a sound page."""
     cluster, fleet, old, backup = upgraded(stage, "NORDLICHT_0_5")
     acked = {id: set(times) for id, times in fleet.saved.items()}
     if not stage.control:
-        shutil.rmtree(cluster.dir / "nodes")
-        shutil.copytree(stage.folder / "nodes", cluster.dir / "nodes")
+        for name in cluster.nodes:
+            shutil.rmtree(cluster.home(name) / "data", ignore_errors=True)
         go_back(stage, cluster, old)
     restore_on_new_disks(cluster, backup)
     fleet.switch_on(range(30))
