@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry tells how things stood when it was written.
-The [manual](../README.md#documents) describes the product as it is. [bugs/](bugs) has an entry for each bug, and [changed-tests/](changed-tests) a second reader's verdict on each test that 0.5 has changed.
+The [manual](../README.md#documents) describes the product as it is. [bugs/](bugs) has an entry for each bug, and [changed-tests/](changed-tests) a second reader's verdict on each test that was changed.
 
 ## The job and its speed
 
