@@ -11,6 +11,8 @@ use super::feeder::{ROUND, share};
 
 /// Newcomers get the free room up to this share of the limit. The rest is for the lag of the loads.
 const FREE_UP_TO: f32 = 0.985;
+/// They get this share of the limit in any case. Claims drift with every hello, and a few watts must not end a push.
+const LEAST_FREE: f32 = 0.001;
 
 /// What a load shows of the room towards one limit. Watts are positive towards that limit.
 #[derive(Clone, Copy, Default)]
@@ -52,7 +54,7 @@ impl Newcomers {
         let earlier =
             waiting.map(|it| it.earlier).filter(|it| now < it.1).unwrap_or((room, now + HOLD + ROUND));
         let (headroom_w, push) = waiting.map_or((0.0, 1.0), |it| (it.headroom_w, it.push));
-        let push = push.min(share(room.free_w(earlier.0), more_w));
+        let push = push.min(share(room.free_w(earlier.0).max(LEAST_FREE * room.limit_w), more_w));
         (push < 1.0).then_some(Self { headroom_w: headroom_w + more_w, push, earlier })
     }
 
@@ -61,5 +63,18 @@ impl Newcomers {
         let earlier = if at < self.earlier.1 { self.earlier.0 } else { room };
         let push = self.push + rounds * room.free_w(earlier) / self.headroom_w;
         (push < 1.0).then_some(Self { push, ..self })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_full_feeder_a_drift_of_the_claims_caps_no_push_and_many_newcomers_do() {
+        let full = Room { limit_w: 1e6, heard_w: 0.99e6, push: 0.3, ..Room::default() };
+        let push_with = |more_w| Newcomers::join(None, Mono(0), full, more_w).map(|it| it.push);
+        assert_eq!(push_with(500.0), None);
+        assert!(push_with(1e5).is_some_and(|push| push < 0.02));
     }
 }
