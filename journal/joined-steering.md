@@ -35,7 +35,7 @@ The model's gateway calls the real rule, `Joined::place`.
 | Offline inverters: lowest load | -190% | Within the limit |
 | 85% offline: overload | 6.3 s | The same, marked |
 | **Price:** inverters that have really tripped | 97% | 183%, marked |
-| **Price:** two thirds join a feeder at its limit | Over 90% throughout | A dip to 11%, for under 1.2 s |
+| **Price:** two thirds join a feeder at its limit | Over 90% throughout | A dip to 11%, for 0.75 s |
 
 The prototype also played 2,000 mixed feeders. None stayed overloaded. 70 were too low, and 69 of those had an offline site that fed in.
 
@@ -67,6 +67,6 @@ The first version added the load's `unclaimed_w` to the census, as for a whole l
 ## A first load without reports
 
 After a power cut, a new gateway has readings and no reports. The demand started from the devices' power under the last order, and a change of the order then lowered the floor that would have corrected it.
-It now starts from the baselines in their hellos, whenever the last load was not whole or not recent. See [late-gateways-push-past-limit](bugs/late-gateways-push-past-limit.md).
+It now starts from the baselines in their hellos, whenever the last load was not whole or not recent. Without that, `a_push_that_begins_with_the_first_loads_goes_by_the_baselines_in_hellos` reaches 111%. See [late-gateways-push-past-limit](bugs/late-gateways-push-past-limit.md).
 
 Capping every push by those hellos was considered too. A device whose report is merely outdated has a still older hello, so a fall of the demand would have kept its room for 5 s. It was not built.

@@ -20,6 +20,7 @@ So either a sound feeder dips whenever many join, or this one is overloaded. `de
 - The free room ends at 98.5% of the limit, since loads lag.
 - Unheard devices take room too, and may keep their old push for its hold. With only the first two, 200 newcomers beside 800 unheard devices that lose their links reached 116%.
 
-**Price:** a feeder that is pushed to its limit dips to 11% for 0.75 s if two thirds join, and to 65% for 0.3 s if 3% do. If its earlier devices are unheard, the dip lasts for 2.4 s more.
+**Price:** a feeder that is pushed to its limit dips to 11% for 0.75 s if two thirds join, and to 73% for 0.26 s if 3% do. If its earlier devices are unheard, it dips to 4% or 62%, for up to 2.9 s.
+The first version let a few watts of drift in the claims end the push on a feeder without free room. Newcomers now get a thousandth of the limit in any case.
 
 **Tests:** `newcomers_overload_no_feeder_whether_or_not_the_others_have_just_lost_their_links` plays both worlds. One of its runs was overloaded for 1.93 s before. `they_take_no_room_from_ones_whose_readings_have_stopped` has the earlier losses.
