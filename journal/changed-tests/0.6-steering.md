@@ -18,6 +18,7 @@ For [that change](../joined-steering.md) and [the marks](../feeders-at-risk.md).
 | `known_mostly_offline_feeder_stays_overloaded`: 90 to 100% from 20 s on. It failed by its 6.3 s of overload | `a_mostly_silent_feeder_…`: the same from 20 s on, and under 6.5 s of overload. **It no longer demands 2 s,** which no controller can keep. It adds the mute world and the mark |
 | `known_loops_miss_rarely`: under 10%. It failed by being over 5% | `a_dispatch_beside_an_unheard_feeder_…`: under 10% with weak devices, 2% with sound ones, never over 105%, and marked. **It no longer demands 5% of the first.** The weak devices now claim what the sound ones give, so that both worlds send the same |
 | `known_mixed_outages_misjudge_demand`: at most 12 overloaded and 30 too low | `no_mix_of_outages_…`: none overloaded, at most 9 too low, and none of those unmarked |
+| `known_wrong_unit_curtails_feeder`, and `its_feeder_gets_just_the_relief_that_a_real_park_needs` | `its_feeder_gets_no_relief_and_no_push_…` demands the 38 kW that the first did. The second demanded the opposite of the same messages. A real park is now [rated](../belief.md#the-rating), and is then an ordinary device |
 
 ## Others
 

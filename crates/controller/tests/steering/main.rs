@@ -9,7 +9,7 @@ mod mishaps;
 mod mixed;
 mod model;
 mod outages;
-mod outsized;
+mod oversized;
 mod seeded;
 mod silence;
 mod slowness;

@@ -1,7 +1,8 @@
 //! An inverter of 800 W states all its figures in mW, beside 19 homes. A second feeder has 20 homes. Each has a limit of 80 kW.
+//! A park of 800 kW would say the same, so the inverter is over its feeder's rating, and has no ticket.
 
 use nordlicht_controller::steering::{Asked, Steering};
-use nordlicht_core::message::census::{Claims, Return};
+use nordlicht_core::message::census::{Claims, Oversized, Return};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
@@ -13,16 +14,18 @@ fn homes_w(response: i16, dispatch_w: Option<i64>) -> [i64; 2] {
     let now = Mono(1_000_000);
     steering.configure(now, 0, &Roster::numbered(&[20; 2], 1), &settings);
     let mut all = [19, 20].map(|homes| {
-        let mut claims = Claims { seats: 20, baseline_w: 2000 * homes, ..Claims::default() };
+        let mut claims = Claims { seats: homes as u32, baseline_w: 2000 * homes, ..Claims::default() };
         claims.headroom[Class::Battery as usize] = Headroom { up_w: 3000 * homes, down_w: 3000 * homes };
         claims
     });
-    all[0].outsized.down_w = 800_000;
-    all[0].baseline_w -= 800_000;
-    all[0].headroom[Class::Solar as usize] = all[0].outsized;
+    all[0].oversized = Oversized { devices: 1, example: 19, demand_w: [0, 800_000] };
     let return_of =
         |(feeder, it): (_, Claims)| Return { feeder, round: 99, claims: it.into(), ..Return::default() };
     steering.on_returns(now, 0, (0..).zip(all).map(return_of));
+    // The devices that have yet to greet have had their time.
+    steering.follow(now, None, |_| [0.0; 2]);
+    let now = Mono(now.0 + 4_000_000);
+    steering.on_returns(now, 0, (0..).zip(all).map(return_of).map(|it| Return { round: 139, ..it }));
     steering.follow(now, None, |_| [0.0; 2]);
     let asked = Asked { response, offset: steering.offset(dispatch_w), share: response };
     let told = steering.order(now, ClusterTime(now.0), Some(asked));
@@ -34,12 +37,10 @@ fn homes_w(response: i16, dispatch_w: Option<i64>) -> [i64; 2] {
 }
 
 #[test]
-fn its_feeder_gets_just_the_relief_that_a_real_park_needs() {
-    for response in [0, -1000, 1000] {
-        let drawn_w = homes_w(response, None)[0];
-        let park_w = 800_000 - 800_000 * (drawn_w - 38_000) / 57_000;
-        assert!((76_000..80_000).contains(&(park_w - drawn_w)), "{response}");
-    }
+fn its_feeder_gets_no_relief_and_no_push_towards_the_limit_that_a_real_park_would_pass() {
+    assert_eq!(homes_w(0, None), [38_000, 40_000]);
+    assert_eq!(homes_w(1000, None), [38_000, -20_000]);
+    assert!((76_000..78_000).contains(&homes_w(-1000, None)[0]));
 }
 
 #[test]
@@ -49,16 +50,4 @@ fn it_neither_takes_a_part_of_a_dispatch_nor_adds_to_the_droop() {
         let given_w = at_rest_w - homes_w(response, dispatch_w).iter().sum::<i64>();
         assert!(given_w.abs_diff(asked_w) < 200, "{given_w} W for {asked_w}");
     }
-}
-
-/// A park of 800 kW says the same, and its feeder needs that order.
-#[test]
-#[ignore = "known issue"]
-fn known_wrong_unit_curtails_feeder() {
-    let drawn_w = homes_w(0, None)[0];
-    assert!(drawn_w < 84_000, "it has got worse: {drawn_w} W");
-    assert!(
-        drawn_w == 38_000,
-        "known issue: homes that would draw 38 kW draw {drawn_w} W, under a limit of 80 kW"
-    );
 }
