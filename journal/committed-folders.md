@@ -55,6 +55,9 @@ An aggregator's folder can be spared if all other keepers of its regions are wit
 - A coordinator that is cut off from the majority may give a first map to a folder that was given up during the cut. The node counts as down for the majority, and its partner has what it acks.
 - A restore brings back the backup's folders. A folder that was given up in the undone time passes for the node's own, like any old snapshot.
 
+**The upgrade** was played once, with `audit/roll` from 0.5.1 on a crowded machine, with an unoptimised build and 3,000 devices. The run was void and is no pass: aggregators flapped after later restarts, and windows stayed stale.
+It was safe, all 5,190,017 readings were acked, and no node counted as down when format 6 began.
+
 **Deleted:** `runtime/src/interim.rs`, `gateway/src/disk/late.rs`, `store/src/takeover.rs`, `memos::bring`, the writing of `.heir` files, and `is_outdated`. They are in a3ccbe98. `.heir` files are still read, and a gateway refuses to start while 0.5 has left readings in an interim folder.
 
 **Tests:** `coordinator/tests/machine/folders.rs`, `runtime/tests/runtime/folder.rs`, the cases of `saved/other_folders.py`, and the [changed mount cases](changed-tests/0.6-folders.md).
