@@ -38,6 +38,9 @@ No formula can work, since a park of 800 kW and an inverter of 800 W in mW send 
 | The cluster file's ratings are logged with format 6 | An order just after the upgrade would leave a park uncurtailed until it came |
 | At least 11 kW | A rating in kW would take every device's ticket |
 
+A cluster of 0.5.1 curtailed a park of 300 kW to 140 kW, and was upgraded node by node with that rating in its cluster file. Its feeder was never over the limit, by samples every 100 ms, and the rating and a quorum of 10 were logged.
+That was one run, and no test plays it. The first try at the cluster file failed twice over: a node's config can't have numbers as keys, and `init` refused any change to `[fleet]`.
+
 **Cost:** a real park that nobody has rated is not curtailed. Its feeder is marked, and `status` names the device. On a rated feeder, a wrong unit within the rating is believed.
 
 ## Energy
