@@ -15,6 +15,9 @@ Of 200 seeded feeders with several kinds of outage, 7 stayed overloaded and 30 w
 
 The rule for one seat is `Joined::place`. It is pure, and the controller's seeded model calls it too.
 
+A device beyond its feeder's rating is in a sum of its own, which only marks the feeder. At first that had only hellos. A tester then restarted gateways while the relays were down, and a park at 153% of its limit had no mark.
+A curtailed park also counted twice, with its reading and its hello. The sum now has the larger of the two, less what another sum has of the seat.
+
 ## Reading the registers
 
 | Option | Verdict |

@@ -62,7 +62,7 @@ pub struct Joined {
     pub claimed_w: [i64; 2],
     /// The demand that gone or ticketless seats have beyond their hellos. Only the gateway knows it.
     pub unclaimed_w: [i64; 2],
-    /// What devices say that they draw and feed in, where that is beyond their feeder's rating. It is in no other sum.
+    /// What devices say that they draw and feed in, where that is beyond their feeder's rating and in no other sum.
     pub oversized_w: [i64; 2],
     /// The heard and telling seats that vote.
     pub voters: u32,

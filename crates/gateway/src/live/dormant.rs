@@ -23,6 +23,7 @@ struct Gone {
     /// Those that the register counts as voters.
     voters: u32,
     unclaimed_w: [i64; 2],
+    oversized_w: [i64; 2],
     part: Part,
 }
 
@@ -31,6 +32,7 @@ impl Gone {
         self.unheard += other.unheard;
         self.voters += other.voters;
         self.unclaimed_w = [0, 1].map(|side| self.unclaimed_w[side] + other.unclaimed_w[side]);
+        self.oversized_w = [0, 1].map(|side| self.oversized_w[side] + other.oversized_w[side]);
         self.part += other.part;
     }
 }
@@ -136,8 +138,9 @@ impl Sorted {
                         }
                     }
                 }
-                let Joined { voters, unclaimed_w, gone, .. } = joined;
-                *part = Some(Gone { unheard, voters: u64::BITS - voters, unclaimed_w, part: gone });
+                let Joined { voters, unclaimed_w, oversized_w, gone, .. } = joined;
+                *part =
+                    Some(Gone { unheard, voters: u64::BITS - voters, unclaimed_w, oversized_w, part: gone });
             }
             part.iter().for_each(|part| self.gone.add(part));
             if *bits != u64::MAX {
@@ -152,10 +155,12 @@ impl Sorted {
             self.sort(seats, sorts);
         }
         let Sum { mut load, unheard } = seats.sum_some(&self.awake);
-        let Joined { voters, unclaimed_w, gone, .. } = &mut load.joined;
-        let mut all = Gone { unheard, voters: 0, unclaimed_w: *unclaimed_w, part: *gone };
+        let Joined { voters, unclaimed_w, oversized_w, gone, .. } = &mut load.joined;
+        let mut all =
+            Gone { unheard, voters: 0, unclaimed_w: *unclaimed_w, oversized_w: *oversized_w, part: *gone };
         all.add(&self.gone);
-        (*voters, *unclaimed_w, *gone) = (*voters - all.voters, all.unclaimed_w, all.part);
+        (*voters, *gone) = (*voters - all.voters, all.part);
+        (*unclaimed_w, *oversized_w) = (all.unclaimed_w, all.oversized_w);
         Sum { load, unheard: all.unheard }
     }
 }

@@ -13,7 +13,7 @@ use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, Sea
 
 /// A seat's index has three bytes.
 pub const MAX_SEATS: SeatId = 1 << 24;
-/// The bits of a seat's kind. Its reading is usual if it is heard, and holds no command or has a current report.
+/// The bits of a seat's kind. Its reading is usual if it is heard and believed, and holds no command or has a current report.
 pub const UNREAD: u8 = 1;
 pub const UNUSUAL: u8 = 2;
 pub const USUAL: u8 = 4;
@@ -224,8 +224,9 @@ impl Latest {
         is_a(Class::HeatPump) | is_a(Class::Charger)
     }
 
+    /// As the device states it.
     #[inline(always)]
-    fn power_w(&self) -> i32 {
+    pub fn power_w(&self) -> i32 {
         self.reading.cast_signed() >> POWER_SHIFT
     }
 
@@ -339,14 +340,14 @@ struct Held {
 #[multiversion(targets = "simd")]
 pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8]) -> Heard {
     let mut sums = Heard::default();
-    for (seat, kind) in seats.iter().zip(kinds) {
-        let seat = seat.believed(most_w);
+    for (stated, kind) in seats.iter().zip(kinds) {
+        let seat = stated.believed(most_w);
         let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
         // A reading is further ahead only after cluster time was set back.
         let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
         let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
         add(&mut sums.devices, is_heard, 1);
-        let is_usual = is_heard & (!holds | is_current);
+        let is_usual = is_heard & (!holds | is_current) & (seat.reading == stated.reading);
         *kind = (only_if(!seat.has_reading(), UNREAD.into())
             | only_if(seat.has_reading() & !is_usual, UNUSUAL.into())
             | only_if(is_usual, USUAL.into())

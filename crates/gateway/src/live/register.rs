@@ -60,6 +60,10 @@ impl Seat {
         if self.has_ticket { self.life_ms(now_ms) } else { left_ms }.into()
     }
 
+    fn oversized_w(&self, rating_w: u32) -> i64 {
+        if self.counts() && self.baseline_w.unsigned_abs() > rating_w { self.baseline_w.into() } else { 0 }
+    }
+
     fn counts(&self) -> bool {
         self.is_known && !self.has_left && (self.has_ticket || self.is_held)
     }
@@ -154,6 +158,12 @@ impl Register {
         self.seats.get(seat as usize)?.hello(self.now_ms, self.terms.0)
     }
 
+    /// The baseline of the seat's hello if that is beyond the rating, and else 0. [`Self::sums`] has it.
+    #[inline(always)]
+    pub fn oversized_w(&self, seat: SeatId) -> i64 {
+        self.seats[seat as usize].oversized_w(self.terms.0)
+    }
+
     pub fn make_room(&mut self, seats: usize) {
         if self.seats.len() < seats {
             self.seats.resize(seats, Seat::default());
@@ -219,9 +229,8 @@ impl Register {
         };
         if let Some(hello) = hello {
             self.sums.count(&hello, 1, sign);
-        } else if seat.counts() {
-            self.sums.oversized_w[usize::from(seat.baseline_w < 0)] +=
-                i64::from(sign) * i64::from(seat.baseline_w.unsigned_abs());
         }
+        let oversized_w = seat.oversized_w(self.terms.0);
+        self.sums.oversized_w[usize::from(oversized_w < 0)] += i64::from(sign) * oversized_w.abs();
     }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading};
+use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w};
 use nordlicht_core::message::control::Load;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::SeatId;
@@ -64,11 +64,10 @@ impl Seats<'_> {
                 while bits != 0 {
                     let place = block * BLOCK + bits.trailing_zeros() as usize;
                     bits &= bits - 1;
-                    let (reading, hello) = self.words(seat_at(first + place));
-                    let has_word = reading.is_some() || hello.is_some();
-                    if has_word && !load.joined.place(reading.as_ref(), hello.as_ref(), 1) {
+                    let seat = seat_at(first + place);
+                    if self.place(seat, &mut load.joined) == Some(false) {
                         unheard += 1;
-                        if reading.is_some_and(|it| it.age_ms < HEARD_MS) {
+                        if latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS) {
                             sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
                         }
                     }
@@ -81,6 +80,31 @@ impl Seats<'_> {
         }
         load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
         Sum { load, unheard }
+    }
+
+    /// [Places](Joined::place) a seat. Returns whether it is heard, unless it has no word.
+    #[inline(always)]
+    fn place(&self, seat: SeatId, joined: &mut Joined) -> Option<bool> {
+        let (reading, hello) = self.words(seat);
+        if reading.is_none() && hello.is_none() {
+            return None;
+        }
+        let is_heard = joined.place(reading.as_ref(), hello.as_ref(), 1);
+        if let Some(reading) = reading {
+            let stated_w = i64::from(self.latest[seat as usize].power_w());
+            let (read_w, greeted_w) = (stated_w - reading.power_w, self.register.oversized_w(seat));
+            if read_w != 0 || greeted_w != 0 {
+                // The larger of its two figures beyond the rating counts, less what another sum has of the seat.
+                let counted_w =
+                    if is_heard { reading.power_w } else { demand_w(Some(&reading), hello.as_ref()) };
+                for (sum_w, sign) in joined.oversized_w.iter_mut().zip([1, -1]) {
+                    let [read_w, greeted_w, counted_w] =
+                        [read_w, greeted_w, counted_w].map(|it| (sign * it).max(0));
+                    *sum_w += (read_w.max(greeted_w) - counted_w).max(0) - greeted_w;
+                }
+            }
+        }
+        Some(is_heard)
     }
 
     #[inline(always)]
@@ -107,10 +131,9 @@ impl Seats<'_> {
 
     /// Puts a seat that is [steady](Self::steady_ms) in its part. Returns whether it has any word.
     pub fn place_steady(&self, seat: SeatId, joined: &mut Joined) -> bool {
-        let (reading, hello) = self.words(seat);
-        let is_heard = joined.place(reading.as_ref(), hello.as_ref(), 1);
-        assert!(!is_heard, "seat {seat} is not steady");
-        reading.is_some() || hello.is_some()
+        let is_heard = self.place(seat, joined);
+        assert_ne!(is_heard, Some(true), "seat {seat} is not steady");
+        is_heard.is_some()
     }
 }
 

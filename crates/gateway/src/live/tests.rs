@@ -235,6 +235,28 @@ fn a_device_beyond_the_rating_is_in_no_sum_but_its_own() {
 }
 
 #[test]
+fn a_device_beyond_the_rating_counts_once_by_its_reading_or_its_hello_whether_heard_or_long_silent() {
+    // What it reads and claims, and what that leaves for the sum of oversized devices.
+    for (power_w, baseline_w, oversized_w) in [
+        (-103_000, None, 103_000),
+        (-103_000, Some(-110_000), 110_000),
+        (-120_000, Some(-110_000), 120_000),
+        (-58_000, Some(-103_000), 45_000),
+        (-103_000, Some(-90_000), 103_000),
+    ] {
+        let mut owner = Owner::new(1, 0);
+        owner.greet(baseline_w.map(|watts| word(0, 1, watts)).as_slice());
+        owner.now_ms += 100;
+        owner.read(0, values(power_w, false), 0);
+        for after_ms in [100, 20_000, 100] {
+            let joined = owner.load_after(after_ms).joined;
+            assert_eq!(joined.oversized_w, [0, oversized_w], "{power_w} {baseline_w:?} {after_ms}");
+        }
+        assert!(owner.headrooms.dormant.is_in_use());
+    }
+}
+
+#[test]
 fn a_load_is_whole_only_while_a_relay_that_lacks_nothing_has_been_read_to_its_end() {
     let mut owner = Owner::new(2, 0);
     let all = excerpt(&[word(0, 1, 2000), word(1, 1, 2000)]);
