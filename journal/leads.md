@@ -75,7 +75,7 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 ## Fixes of coordinators, at 95beb33
 
-- A restart forgets the warning of an enrolment. Read. See core/src/member.rs, `warning`.
+- A node that restarts after an enrolment's warning [may vouch for the old roster again](bugs/restart-forgets-warning.md), if it gets its map from a coordinator that lacks the order. Read.
 - After a restore at the config's addresses, a node that restarts may follow moved coordinators that outlived it, if it hears those first. Read. See runtime/src/link/mod.rs.
 
 ## The last fixes, at 3f94e7c

@@ -52,7 +52,16 @@ The memos' journal had ruled this out: "A whole roster takes 80 MB, and a stolen
 
 ## Cost
 
-The hot path is unchanged for owners, but for one comparison less. A copy reads each block's bitmap once more, one word for 64 seats.
+One run on a crowded Intel Xeon VM, with three gateways, and 4 million scattered ids on 2,400 feeders enrolled after the backup. Times were polled every 0.2 s.
+
+| What | Figure |
+|---|---|
+| The file on each gateway | 19.8 MB |
+| From the enrolment's reply until all three had saved it | 0.4 s. The four devices that ran had their readings acked meanwhile |
+| One further device | 8.3 kB appended |
+| From the restore showing in `status` until the roster was back, and until the next acks | 0.35 s and 1.6 s |
+
+The hot path, which was not timed, is unchanged for owners, but for one comparison less. A copy reads each block's bitmap once more, one word for 64 seats.
 
 ## Left
 

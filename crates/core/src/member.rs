@@ -148,7 +148,7 @@ impl Member {
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }
-            MemberMessage::Warn(warning) => return self.on_warning(now, from, warning, out),
+            MemberMessage::Warn(warning) => return self.on_warning(now, warning, out),
             MemberMessage::WarningOver(over) => _ = self.warning.take_if(|it| it.0 == over),
             _ => return,
         }
@@ -336,10 +336,10 @@ impl Member {
         self.warning.filter(|(warning, _)| self.has_roster_of(*warning))
     }
 
-    fn on_warning(&mut self, now: Mono, from: NodeId, warning: Warning, out: &mut Outbox) {
+    fn on_warning(&mut self, now: Mono, warning: Warning, out: &mut Outbox) {
         if let Some(time) = self.time(now).filter(|_| self.has_roster_of(warning)) {
             self.warning = self.warning.filter(|it| it.0 == warning).or(Some((warning, time.window())));
-            out.send(from, Message::Member(MemberMessage::Warned(warning)));
+            self.tell_coordinators(&MemberMessage::Warned(warning), out);
         }
     }
 

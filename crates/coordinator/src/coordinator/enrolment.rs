@@ -130,13 +130,29 @@ struct GivenWarning {
 /// A node that is warned vouches for its roster no more. The enrolment waits until the others are too few to assure an
 /// aggregator of the old one. So whenever a cut comes, no window is shown with a count that changes later.
 #[derive(Default)]
-pub struct Warnings(Option<GivenWarning>);
+pub struct Warnings {
+    /// The leader's.
+    given: Option<GivenWarning>,
+    /// The enrolment that each node has last been warned of.
+    taken: BTreeMap<NodeId, u64>,
+}
 
 impl Warnings {
+    /// For every coordinator.
+    pub fn note_taken(&mut self, node: NodeId, warning: Warning) {
+        self.taken.insert(node, warning.enrolment);
+    }
+
+    /// Whether the node has answered the warning of an enrolment that is still under way. After a restart it would have
+    /// forgotten that, and any notice, and so would vouch for the old roster again.
+    pub fn is_bound(&self, node: NodeId, state: &State) -> bool {
+        self.taken.get(&node).is_some_and(|enrolment| state.is_queued(*enrolment))
+    }
+
     /// For the leader.
     pub fn on_answer(&mut self, now: Mono, from: NodeId, warning: Warning, state: &State, out: &mut Outbox) {
         if state.is_queued(warning.enrolment) {
-            self.0
+            self.given
                 .iter_mut()
                 .filter(|it| it.warning == warning)
                 .for_each(|it| _ = it.answers.insert(from, now));
@@ -157,8 +173,9 @@ impl Warnings {
     ) -> Option<Vec<u16>> {
         let (map, put_off) = (&cluster.map, state.put_off_version());
         let warning = Warning { enrolment, roster_version: cluster.roster.version };
-        self.0.take_if(|it| (it.warning, it.put_off) != (warning, put_off) || now > it.next + ANSWER_LIFE);
-        let given = self.0.get_or_insert_with(|| GivenWarning {
+        self.given
+            .take_if(|it| (it.warning, it.put_off) != (warning, put_off) || now > it.next + ANSWER_LIFE);
+        let given = self.given.get_or_insert_with(|| GivenWarning {
             warning,
             put_off,
             since: now,

@@ -79,7 +79,10 @@ impl Claims {
 impl<B: Background> Coordinator<B> {
     /// The state of a coordinator that has yet to catch up may name a folder that has been given up.
     pub(super) fn may_have_first_map(&self, node: NodeId) -> bool {
-        !needs_committing(node.role) || self.cluster().is_some() && self.is_admitted(node)
+        !needs_committing(node.role)
+            || self.cluster().is_some()
+                && self.is_admitted(node)
+                && !self.warnings.is_bound(node, &self.state)
     }
 
     /// False if the node's last boot is known not to run on its committed folder. The node then counts as down.

@@ -65,10 +65,11 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
                 self.timekeeper.on_saved(from, until);
             }
-            (MemberMessage::Warned(warning), _)
-                if self.floor.is_some() && self.leader == Some(self.me.index) =>
-            {
-                self.warnings.on_answer(now, from, warning, &state, out);
+            (MemberMessage::Warned(warning), _) => {
+                self.warnings.note_taken(from, warning);
+                if self.floor.is_some() && self.leader == Some(self.me.index) {
+                    self.warnings.on_answer(now, from, warning, &state, out);
+                }
             }
             (MemberMessage::RaiseQuorums(raises), Some(_)) if from.role == Role::Controller => {
                 self.on_raised_quorums(now, raises.iter().collect(), out)

@@ -251,6 +251,26 @@ fn a_node_stays_warned_while_it_hears_no_outcome() {
 }
 
 #[test]
+fn a_node_that_restarts_after_its_warning_gets_no_roster_until_the_enrolment_is_over() {
+    let mut world = with_two_aggregators();
+    // The leader waits for a gateway that is still taken to be up, since the enrolment ends a seat.
+    world.kill(Role::Gateway.node(2));
+    let (at, order) = (ClusterTime(WALL_US + world.now), stage(&mut world, 1, &[Row::Revoke { device: 0 }]));
+    world.commit(&Command::of_order(7, at, (1, String::new()), order, Precondition::default()));
+    let (node, old) = (Role::Gateway.node(0), world.roster().version);
+    while world.members[&node].warned_since().is_none() {
+        world.run(20);
+    }
+    world.elect(None);
+    world.boot(node);
+    world.run(3000);
+    assert!(world.state.is_queued(7) && world.members[&node].roster().is_none());
+    world.elect(Some(0));
+    world.run(8000);
+    assert!(!world.state.is_queued(7) && world.members[&node].roster().is_some_and(|it| it.version >= old));
+}
+
+#[test]
 fn an_aggregator_that_was_added_unknown_to_the_others_is_not_enough_for_an_enrolment() {
     for is_introduced in [true, false] {
         let (mut world, old) = (with_two_aggregators(), [0, 1].map(|it| Role::Aggregator.node(it)));
