@@ -78,8 +78,10 @@ export class Alarms {
     if (status.restored_to)
       this.#raise(
         "grave",
-        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders, enrolments, revocations and changes of nodes are undone. Repeat them before you resume.`,
+        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders${status.roster_lost ? ", enrolments, revocations" : ""} and changes of nodes are undone. Repeat them before you resume.`,
       );
+    if (status.roster_recovery)
+      this.#raise("grave", `NO READING IS SAVED until the roster is recovered: ${status.roster_recovery}.`);
     this.#regions(status, "grave", "DEVICES HOLD A STOP THAT WAS LOST", (it) => it.held_devices > 0, 0);
     /** @param {string} role */
     const running = (role) =>

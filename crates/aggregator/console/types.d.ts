@@ -107,6 +107,8 @@ interface Status {
   one_copy: number[];
   no_copy: number[];
   restored_to: number | null;
+  roster_recovery: string | null;
+  roster_lost: boolean;
   emergency_stop: boolean;
   settings_stale: boolean;
   losses: { at: number; feeders: number[]; possible: boolean; contested: boolean }[];
