@@ -48,4 +48,7 @@ Left open: an aggregator that hears neither the coordinators nor any other aggre
 A JSON body with `error` proves nothing, since API gateways write those too. Aggregators of 0.5 send `Cluster-Time` in every reply once they have a map, so that counts. New ones send `Answered-By` always.
 Any other refusal is worth the next address. So is a 401 for an order, since one aggregator may have missed a change of keys.
 
+My first version held the 412 that tells a stop the map's version to the same test. A tester's proxy passed only standard headers, and the stop failed where 0.5.1's worked. A map version in `ETag` now counts too.
+Behind such a proxy, other refusals are still tried at every address, and then reported with their text.
+
 The false cause came from one clock for two things: a first attempt that timed out used up the time for contention. That time now begins with the first 412.

@@ -18,7 +18,7 @@ const NOT_FOUND: &str = "404 Not Found\r\ncluster-time: 5\r\n\r\n{\"error\": \"n
 const BAD_TOKEN: &str = "401 Unauthorized\r\nanswered-by: aggregator:0\r\n\r\n{\"error\": \"forged\"}";
 const BUSY: &str = "503 Service Unavailable\r\nconnection: close\r\n\r\n{\"error\": \"busy\"}";
 
-/// A server on loopback. `reply` gets a connection's number and a request's first line, and may leave it unanswered.
+/// A server on loopback. `reply` gets a connection's number and a request's head, and may leave it unanswered.
 fn serve(reply: impl Fn(usize, &str) -> Option<&'static str> + Send + Sync + 'static) -> String {
     let (listener, reply) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(reply));
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -27,8 +27,8 @@ fn serve(reply: impl Fn(usize, &str) -> Option<&'static str> + Send + Sync + 'st
             let reply = reply.clone();
             thread::spawn(move || {
                 let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
-                while let Some(request) = lines.next() {
-                    lines.find(String::is_empty);
+                while let Some(mut request) = lines.next() {
+                    request.extend(lines.by_ref().take_while(|line| !line.is_empty()));
                     if let Some((head, body)) =
                         reply(number, &request).and_then(|it| it.split_once("\r\n\r\n"))
                     {
@@ -81,6 +81,22 @@ fn an_aggregators_refusal_is_final_except_that_an_order_shows_its_token_to_all()
         assert!(matches!(request(&client(&[BAD_TOKEN, BAD_TOKEN])), Err(Error::Refused { status: 401, .. })));
     }
     assert_eq!(stop(&client(&[BAD_TOKEN, DONE])).unwrap(), 7);
+}
+
+#[test]
+fn a_stop_gets_through_a_proxy_that_drops_the_aggregators_own_headers() {
+    for late in
+        ["412 Precondition Failed\r\netag: \"6\"\r\n\r\n", "412 Precondition Failed\r\netag: W/\"6\"\r\n\r\n"]
+    {
+        let url = serve(move |_, request| {
+            Some(if request.contains("if-match: \"6\"") {
+                "200 OK\r\n\r\n{\"map_version\": 7}"
+            } else {
+                late
+            })
+        });
+        assert_eq!(stop(&Client::new(vec![url], "token", None).unwrap()).unwrap(), 7, "{late}");
+    }
 }
 
 #[test]

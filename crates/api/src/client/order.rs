@@ -158,7 +158,7 @@ impl Client {
                     request.config().timeout_global(Some(patience)).build().send(&body[..])
                 });
                 match response {
-                    Ok(response) if response.status() == 412 && is_aggregators(&response) => {
+                    Ok(response) if Late::is_told_by(&response) => {
                         Ok(Err(Late::of(response, decided, asked)))
                     }
                     response => decode(checked(response)?).map(Ok),
@@ -217,6 +217,11 @@ impl Client {
 }
 
 impl Late {
+    /// A map version in `ETag` shows an aggregator too, and passes a proxy that drops every header which it doesn't know.
+    fn is_told_by(response: &Response<Body>) -> bool {
+        response.status() == 412 && (is_aggregators(response) || number(response, "etag").is_some())
+    }
+
     fn of(response: Response<Body>, decided: Instant, asked: Instant) -> Self {
         let given = span(&response, decided, asked);
         Self { map_version: number(&response, "etag"), given, refusal: super::refusal(response) }
@@ -230,8 +235,9 @@ fn span(response: &Response<Body>, decided: Instant, asked: Instant) -> Span {
     back_from(Instant::now())..=back_from(asked) + 2
 }
 
+/// A proxy that compresses replies marks an `ETag` as weak.
 fn number(response: &Response<Body>, header: &str) -> Option<u64> {
-    response.headers().get(header)?.to_str().ok()?.trim_matches('"').parse().ok()
+    response.headers().get(header)?.to_str().ok()?.trim_start_matches("W/").trim_matches('"').parse().ok()
 }
 
 #[cfg(test)]
