@@ -63,13 +63,18 @@ class Disk:
         self.environment["LD_PRELOAD"] = str(self.home / "disk.so")
 
 
+def blocks_of(segment: bytes) -> list[bytes]:
+    blocks = []
+    while length := int.from_bytes(segment[8:12], "little"):
+        blocks.append(segment[:length])
+        segment = segment[length:]
+    return blocks
+
+
 def damage_blocks(cluster: Deployment, *places: float) -> None:
     """Flips a bit of the same blocks in every log. Each place is a share of the way through the longest."""
     logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
-    blocks, rest = [], bytes(max(logs.values(), key=len))
-    while length := int.from_bytes(rest[8:12], "little"):
-        blocks.append(rest[:length])
-        rest = rest[length:]
+    blocks = blocks_of(bytes(max(logs.values(), key=len)))
     for segment, content in logs.items():
         for block in (blocks[int(len(blocks) * place)] for place in places):
             if (at := content.find(block)) >= 0:

@@ -22,4 +22,5 @@ It also changes the write before each ack, and every check that takes a segment 
 
 **Left to try:** where most of a block is left, holding those bytes against the other log's blocks would identify it. That takes a new exchange between gateways, and a way to withdraw the loss. Or labels that lie at least a sector after their blocks.
 
-**Test:** the case `wide-damage-names-false-loss`.
+**Tests:** the case `wide-damage-names-false-loss` shows the over-caution. `one-block-lost-from-both-logs-is-marked` and `two-blocks-lost-from-one-log-each-are-marked` play the two worlds of whole blocks,
+and demand the `possible` loss and marked pages in both. Only the first has lost readings.
