@@ -16,6 +16,14 @@ A window never becomes `final` with fewer readings than were published for it. I
 - The loss is an ordinary `possible` one, so pages, exports, `status` and the alert needed no change.
 - After a restore the catalogue remembers an *uncompared* time. In it, `final` windows are counted again too, unless each feeder has a file from before the restore. So are windows of which no file is left, which used to be skipped.
 - If a log was lost unheard, that time is `stale` until every region has reported it compared.
+- A shortfall in undone time is named up to the restore. A crash takes the aggregators' last 2 to 12 s of counts along, and an old snapshot lacks those readings too.
+  Those windows are counted first, so a final count of undone time is `stale` under a loss that nothing can withdraw, unless every device has a reading.
+- The memos carry the doubt through a further restore.
+
+## Wrong guesses
+
+- I took `Row::merge` to see every shortfall. But a row has one grade, so beside a feeder with a named loss no row is final, and its neighbours were never compared. One of the [stories](stories.md) lost readings so. They are now compared apart.
+- The first version named only the windows that fell short, and left the crash's last seconds `final` and empty.
 
 ## Options
 
@@ -37,7 +45,8 @@ A window never becomes `final` with fewer readings than were published for it. I
 
 ## What stays impossible
 
-If the aggregators' disks go back too, or they had not saved the windows yet (2 to 12 s), nothing is left that knows.
+If the aggregators have saved no count of a feeder from after the snapshot, nothing is left that knows. That is so if their disks go back too, or if the snapshot is from the last 12 s before a crash.
+Such a snapshot also withdraws a loss that was named for its disk, if it is newer than the backup.
 
 ## The flag `late`
 

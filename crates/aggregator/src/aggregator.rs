@@ -213,7 +213,8 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         let current_at = self.cluster.currency.at().window();
-        let moved_from = self.cluster.moved_from(map, time);
+        let (moved_from, unmoved_until) =
+            (self.cluster.moved_from(map, time), self.cluster.unmoved_until(map));
         self.headcount.on_current(current_at, &self.cluster.currency.voters);
         self.headcount.warned_since = self.member.warned_since();
         for (&id, region) in &mut self.regions {
@@ -221,7 +222,7 @@ impl Aggregator {
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.follow_catalogue(catalogue, window));
-            region.moved_from = moved_from;
+            (region.moved_from, region.unmoved_until) = (moved_from, unmoved_until);
             region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
             for remade in region.balance((now, time), map, out) {
                 if self.repeated.len() < MOST_REPEATED {

@@ -25,6 +25,8 @@ pub struct Copies {
     replica: Replica,
     /// The last time at which its map and catalogue are known to have been the newest.
     pub(crate) current_at: ClusterTime,
+    /// Until this time, no pair that its map doesn't name has acked anything.
+    pub(crate) unmoved_until: ClusterTime,
     /// The reports of the gateways whose copies count: they run, and the catalogue has checked their disks as they are.
     present: BTreeMap<u16, Arc<Report>>,
     /// It is asked for each feeder, and looks at each gateway.
@@ -44,6 +46,7 @@ impl Copies {
             map,
             replica,
             current_at: ClusterTime(0),
+            unmoved_until: ClusterTime(0),
             present: reports.collect(),
             is_behind: OnceLock::new(),
             agreed: OnceLock::new(),
@@ -205,8 +208,7 @@ impl Copies {
     pub fn losses(&self) -> Vec<reply::Loss> {
         let all = self.catalogue().into_iter().flat_map(Catalogue::named_losses);
         all.map(|loss| {
-            let last = if loss.windows.end > OPEN_END { OPEN_END } else { loss.at.window().plus(1) };
-            let ms = |window: Window| window.min(last).start_ms();
+            let ms = |window: Window| window.min(OPEN_END).start_ms();
             let ranges = loss.ranges().into_iter().map(|(from, until)| [from.start_ms(), ms(until)]);
             reply::Loss {
                 at: loss.at.ms(),
@@ -306,6 +308,16 @@ impl Copies {
     /// See [`Catalogue::awaits_comparison`]. It is no [lack](Self::lack), which would hold that very count up.
     pub fn awaits_comparison(&self, windows: &Range<Window>) -> bool {
         self.catalogue().is_some_and(|it| it.awaits_comparison(windows))
+    }
+
+    /// Why a final count of the feeder's `windows` may be short, if the catalogue [doubts](Catalogue::doubts_counts) them.
+    pub fn doubt_of_count(&self, feeder: FeederId, windows: &Range<Window>) -> Option<StaleCause> {
+        let catalogue = self.catalogue()?;
+        if catalogue.losses.iter().any(|loss| loss.touches(feeder, windows) && catalogue.is_lasting(loss)) {
+            return Some(StaleCause::Lost);
+        }
+        let is_new = !catalogue.has_file_from_before_restore(feeder, windows);
+        (is_new && catalogue.awaits_comparison(windows)).then_some(StaleCause::Restore)
     }
 
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

@@ -109,7 +109,7 @@ impl Cluster {
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
         let mut copies = Copies::new(map.clone(), self.catalogue.clone(), reports);
-        copies.current_at = self.currency.at();
+        (copies.current_at, copies.unmoved_until) = (self.currency.at(), self.unmoved_until(map));
         copies
     }
 
@@ -122,6 +122,18 @@ impl Cluster {
             })
         };
         moved_from(map, self.currency.at().window()..time.window(), is_heard).unwrap_or(Window::NEVER)
+    }
+
+    /// Until this time, no pair that the map doesn't name has acked anything. Either the coordinators had no newer map
+    /// then, or at most one gateway had.
+    pub fn unmoved_until(&self, map: &ClusterMap) -> ClusterTime {
+        let had_no_newer_map_at = |(gateway, _)| {
+            let report = self.gateways.get(&gateway).and_then(|it| it.1.gateway.as_ref());
+            report.filter(|it| it.map_version <= map.version).map_or(ClusterTime(0), |it| it.time)
+        };
+        let mut times = Vec::from_iter(map.with_role(Role::Gateway).map(had_no_newer_map_at));
+        times.sort_unstable();
+        self.currency.at().max(times.get(1).copied().unwrap_or(ClusterTime(u64::MAX)))
     }
 
     pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {

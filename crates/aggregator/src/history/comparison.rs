@@ -9,11 +9,11 @@ use nordlicht_core::catalogue::Comparison;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::ranges::merged;
 use nordlicht_core::{Message, Mono, Outbox, Role};
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_wire::{FeederId, RegionId, Window};
 
-use super::Assignment;
 use super::recount::Recount;
-use crate::window::chunk::Shortfall;
+use super::{Assignment, RegionFiles};
+use crate::window::chunk::{Chunk, Grade, Shortfall};
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// So many ranges go into one message, and so into one entry of the coordinators' log.
@@ -32,6 +32,26 @@ impl Shortfalls {
         for (place, windows) in shortfalls {
             let known = self.unnamed.entry(place).or_default();
             *known = merged(known.drain(..).chain([(windows.start, windows.end)]));
+        }
+    }
+
+    /// A loss of one feeder keeps its region's rows from being final, so merging a `count` compares none of them. This
+    /// compares the other feeders.
+    pub fn compare_beside_losses(&mut self, count: &Chunk, files: &RegionFiles, assignment: &Assignment) {
+        let catalogue = assignment.copies.catalogue().filter(|it| it.named_losses().next().is_some());
+        let Some(catalogue) = catalogue else { return };
+        let Ok(Some(stored)) = files.load(count.key) else { return };
+        let feeders = assignment.layout.feeders(files.region);
+        let rows = count.key.row_starts().zip(count.rows.iter().zip(&stored.rows));
+        for (window, ((grade, row), (_, published))) in rows {
+            let windows = window..window.plus(1);
+            let is_short = |&(place, &feeder): &(usize, &FeederId)| {
+                row.cell(place).readings < published.cell(place).readings
+                    && (*grade == Grade::Open || row.sound.contains(place))
+                    && catalogue.is_final(feeder, &windows)
+            };
+            let short = feeders.iter().enumerate().filter(is_short);
+            self.note(short.map(|(place, _)| (place, windows.clone())).collect());
         }
     }
 

@@ -166,7 +166,11 @@ impl Recount {
             }
             let found = catalogues.and_then(|(old, new)| found_from(old, new));
             let closed = catalogues.filter(|(old, new)| old.version != new.version).and_then(|(old, new)| {
-                Some(without(&new.closed.of(&feeders), &old.closed.of(&feeders)).first()?.0)
+                let of =
+                    |own: &[FeederId]| Some(without(&new.closed.of(own), &old.closed.of(own)).first()?.0);
+                // Beside a loss, time closes only for some feeders.
+                let each = feeders.chunks(1).filter(|_| !new.losses.is_empty() && new.closed != old.closed);
+                each.chain([&feeders[..]]).filter_map(of).min()
             });
             for from in found.into_iter().chain(closed) {
                 self.next_from = self.next_from.min(number(from));
@@ -210,12 +214,18 @@ impl Recount {
             return false;
         };
         let is_idle = !self.is_counting() && self.retry.is_none() && self.next_from == self.until;
-        if !is_idle || !self.feeders.iter().all(|it| catalogue.is_closed_but_for_losses(*it, windows)) {
+        if !is_idle || !self.is_closed_but_for_losses(catalogue, windows) {
             return false;
         }
         let lack = copies.lack_in(windows);
         key(self.until).windows().start >= windows.end
             && self.feeders.iter().all(|it| matches!(lack(*it), None | Some(StaleCause::Lost)))
+    }
+
+    fn is_closed_but_for_losses(&self, catalogue: &Catalogue, windows: &Range<Window>) -> bool {
+        catalogue.is_closed(&self.feeders, windows)
+            || !catalogue.losses.is_empty()
+                && self.feeders.iter().all(|feeder| catalogue.is_closed_but_for_losses(*feeder, windows))
     }
 
     /// Whether a stored chunk has readings that a restore may have lost unnoticed. It is then counted even if it is
@@ -224,7 +234,7 @@ impl Recount {
         let windows = key.windows();
         catalogue.uncompared().is_some_and(|it| overlap(&it, &windows))
             && files.summary(key).is_some_and(|it| it.readings > 0)
-            && catalogue.is_closed(&self.feeders, &windows)
+            && self.is_closed_but_for_losses(catalogue, &windows)
             && !self.feeders.iter().all(|it| catalogue.has_file_from_before_restore(*it, &windows))
     }
 
@@ -382,7 +392,7 @@ impl Recount {
             Some(summary) if summary == ChunkSummary::default() => off.push(windows),
             None if !is_held && had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
             _ if is_off && !is_held && !in_files.is_empty() => {}
-            _ if is_open && !catalogue.is_closed(&self.feeders, &windows) => {}
+            _ if is_open && !self.is_closed_but_for_losses(catalogue, &windows) => {}
             _ if logged_until > windows.start || is_blank && windows.start >= catalogue.cut_until => {
                 self.begin(key, copies, catalogue);
                 return LIGHT_READINGS / if self.was_light { UNSEALED_AT_ONCE } else { 1 };

@@ -308,6 +308,7 @@ impl RegionHistory {
         let worked = !chunks.is_empty() || self.recount.is_busy(now);
         self.learn_off(off.into_iter().map(|it| (it.start, it.end)).collect(), assignment);
         for chunk in chunks {
+            self.shortfalls.compare_beside_losses(&chunk, &self.files, assignment);
             if chunk.summary().readings > 0 {
                 self.want_megawatts(chunk.key);
             }

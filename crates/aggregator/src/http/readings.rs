@@ -24,7 +24,9 @@ use utoipa_axum::routes;
 use super::admission::{QUERIES, ROSTERS};
 use super::auth::{Analyst, Viewer};
 use super::{Api, Failure, Lane, Routes, lanes, params};
+use crate::View;
 use crate::live::debt::is_up;
+use crate::live::feed::open_from;
 
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -68,9 +70,10 @@ async fn readings(
     Path(device): Path<DeviceId>,
     query: Query<ReadingQuery>,
 ) -> Result<Response, Failure> {
-    let Analyst { api, view, .. } = caller;
-    api.admission.enter(QUERIES)?;
-    let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
+    caller.api.admission.enter(QUERIES)?;
+    let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), caller.view.time)?;
+    let is_unmoved = await_placements(&caller, &params::windows_of(&range)).await;
+    let (view, api) = (caller.api.view()?, caller.api);
     let seats = api.seats_of(&view, device).await?;
     let sizes = seats.iter().filter_map(|(seat, _)| Some(view.roster.roll(seat.feeder)?.seats()));
     let largest = sizes.max().unwrap_or(1);
@@ -89,7 +92,7 @@ async fn readings(
             copies.lack(feeder, &wanted),
             copies.awaits_comparison(&wanted).then_some(StaleCause::Restore),
             (!copies.is_agreed(feeder)).then_some(StaleCause::Handover),
-            copies.may_have_moved(&wanted, view.time).then_some(StaleCause::CutOff),
+            (!is_unmoved || copies.may_have_moved(&wanted, view.time)).then_some(StaleCause::CutOff),
         ]);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
         let mut gateways = copies.read_from(feeder, sets);
@@ -160,6 +163,15 @@ async fn readings(
         time_unsure: newest.map.settings.is_time_unsure(&page),
     };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
+}
+
+/// Waits for word that no pair which the map doesn't name had acked readings of `windows` when the request came.
+async fn await_placements(caller: &Analyst, windows: &Range<Window>) -> bool {
+    let asked = caller.view.time_at(caller.api.node.now());
+    let is_unmoved =
+        |view: &View| windows.end <= open_from(asked.window()) || view.copies.unmoved_until >= asked;
+    caller.see(|view| is_unmoved(view) || view.copies.may_have_moved(windows, view.time)).await;
+    caller.api.view().is_ok_and(|view| is_unmoved(&view))
 }
 
 /// Whether some of the feeder's `windows` have been sealed or moved away from the gateways that were `read`.

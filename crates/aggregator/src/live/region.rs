@@ -7,7 +7,7 @@ use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::control::{Issued, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster};
-use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
 use crate::cluster::copies::Copies;
 use crate::live::balancer::{Balancer, Remade, make_up};
@@ -47,6 +47,8 @@ pub struct OwnedRegion {
     strays_from: Window,
     /// From this window on, a map that has yet to arrive may have moved any feeder to gateways that aren't heard.
     pub moved_from: Window,
+    /// No such pair had acked anything by this time.
+    pub unmoved_until: ClusterTime,
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
@@ -76,6 +78,7 @@ impl OwnedRegion {
             known_from,
             strays_from,
             moved_from: Window::NEVER,
+            unmoved_until: ClusterTime(0),
             current,
             newest,
             standing,
@@ -220,10 +223,16 @@ impl OwnedRegion {
             standing: self.standing.clone(),
             turnouts: self.balancer.turnouts.clone(),
             loads: self.loads.last.clone(),
-            acks_counted_to: ClusterTime(
-                time.0.saturating_sub(self.feeds.unmarked_for(now, time.window()).as_micros() as u64),
-            ),
+            acks_counted_to: self.acks_counted_to(now, time),
         }
+    }
+
+    /// The streams speak only for the pairs that the map names. Any other pair may be acking a backlog of any window.
+    fn acks_counted_to(&self, now: Mono, time: ClusterTime) -> ClusterTime {
+        let unmarked_us = self.feeds.unmarked_for(now, time.window()).as_micros() as u64;
+        let by_streams = ClusterTime(time.0.saturating_sub(unmarked_us));
+        let is_all_marked = self.moved_from <= time.window().minus(HORIZON_WINDOWS);
+        if is_all_marked { by_streams } else { by_streams.min(self.unmoved_until) }
     }
 
     /// By each feeder's place.

@@ -337,7 +337,10 @@ impl RegionView {
             let is_doubted = |live: &Range<Window>| {
                 self.doubts().iter().any(|it| it.causes(live.clone()).next().is_some())
             };
+            let is_count_doubted =
+                is_counted && self.copies.catalogue().is_some_and(|it| it.doubts_counts(&windows));
             let are_alike = group.is_region()
+                && !is_count_doubted
                 && found.stored >= Grade::Open
                 && found.lacks.is_empty()
                 && !found.live.as_ref().is_some_and(is_doubted);
@@ -350,6 +353,11 @@ impl RegionView {
                     && all.get(place).is_none_or(|it| u64::from(it.devices) <= own)
                 {
                     continue;
+                }
+                // No reading is missing where every device has one.
+                if is_count_doubted && u64::from(found.row.cell(place).devices) < own {
+                    let doubt = self.copies.doubt_of_count(self.feeders[place], &windows);
+                    least = doubt.map_or(least, |cause| least.min(Certainty::Stale(cause)));
                 }
                 least = least.min(certainty(Evidence {
                     totals: found.row.cell(place),

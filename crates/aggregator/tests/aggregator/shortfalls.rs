@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_api::reply::{Aggregate, StaleCause, Step};
-use nordlicht_core::catalogue::{Loss, Periods};
+use nordlicht_core::catalogue::{Loss, Periods, Tenure};
 use nordlicht_core::{ClusterTime, Totals};
 use nordlicht_wire::Window;
 
@@ -28,6 +28,7 @@ fn at(world: &World, index: usize, second: u64) -> Aggregate {
 fn restore(world: &mut World, removes: bool) {
     let (ends, now) = (World::span(20, 20).start, world.window());
     let [ends, at] = [ends, now].map(|window| ClusterTime(window.start_ms() * 1000));
+    world.attempt = at.ms();
     let catalogue = &mut world.catalogue;
     catalogue.upgrade_to_format_6();
     let disks = std::mem::take(&mut catalogue.disks);
@@ -123,4 +124,48 @@ fn final_windows_whose_files_a_restore_has_not_found_again_keep_their_counts_and
     world.run_s(40.0);
     assert!((0..4).all(|feeder| world.catalogue.has_lost_all(feeder, &World::span(0, 120))));
     assert_eq!((at(&world, 0, 42).revision, at(&world, 0, 42).is_final), (10, true));
+}
+
+#[test]
+fn a_loss_of_one_feeder_hides_no_shortfall_of_its_neighbour() {
+    let mut world = World::with_short_periods(60.0);
+    world.catalogue.upgrade_to_format_6();
+    let lost = World::span(0, 60);
+    let tenures = vec![(2, Tenure::new(lost.clone(), Vec::new()))];
+    world.catalogue.losses.push(Loss { tenures, ..Loss::new(ClusterTime(0), [(2, lost.clone())]) });
+    world.catalogue.version += 1;
+    lose_unnoticed(&mut world, World::span(42, 43));
+    world.run_s(660.0);
+    assert_eq!(losses(&world), [(2, lost), (0, World::span(42, 43))]);
+}
+
+#[test]
+fn a_shortfall_in_undone_time_also_marks_the_last_seconds_that_no_aggregator_had_saved() {
+    let mut world = World::with_short_periods(48.0);
+    (0..2).for_each(|index| world.kill(index));
+    lose_unnoticed(&mut world, World::span(30, 50));
+    restore(&mut world, true);
+    world.start(0);
+    world.run_s(640.0);
+    for _ in 0..300 {
+        assert!(at(&world, 0, 45).stale, "at {:?}", world.now);
+        world.run_s(0.1);
+    }
+    assert_eq!((losses(&world), world.catalogue.uncompared()), (vec![(0, World::span(30, 48))], None));
+    assert_eq!((at(&world, 0, 45).revision, at(&world, 0, 45).stale_cause), (0, Some(StaleCause::Lost)));
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_restore_hides_late_reading() {
+    let mut world = World::with_short_periods(770.0);
+    restore(&mut world, false);
+    // The restored catalogue has forgotten that the time was closed, and lists a returning log's unacked reading as usual.
+    world.saved.entry((World::span(42, 42).start, 0)).and_modify(|totals| totals.readings += 1);
+    (0..2).for_each(|index| world.kill(index));
+    world.start(0);
+    world.run_s(40.0);
+    let shown = at(&world, 0, 42);
+    assert_eq!(shown.revision, 10, "it has every acked reading");
+    assert!(shown.late || !shown.is_final, "known issue: the files have 11 readings, and it shows {shown:?}");
 }

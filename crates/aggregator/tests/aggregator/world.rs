@@ -102,6 +102,8 @@ pub struct World {
     /// They answer no request to count again.
     pub withholds_counts: bool,
     pub withholds_seals: bool,
+    /// That of the files that are sealed next.
+    pub attempt: u64,
     /// The coordinator does nothing about what the aggregators have compared.
     pub ignores_comparisons: bool,
     compared_regions: BTreeSet<u16>,
@@ -178,6 +180,7 @@ impl World {
             late: Vec::new(),
             withholds_counts: false,
             withholds_seals: false,
+            attempt: 1,
             ignores_comparisons: false,
             compared_regions: BTreeSet::new(),
             period_windows: HORIZON_WINDOWS,
@@ -418,7 +421,8 @@ impl World {
         } else if until <= settled {
             let readings =
                 self.saved.range((start, 0)..(until, 0)).map(|(_, it)| u64::from(it.readings)).sum();
-            let (id, seal) = (FileId::new(start..until, 1, 0), Seal { readings, ..Seal::default() });
+            let (id, seal) =
+                (FileId::new(start..until, self.attempt, 0), Seal { readings, ..Seal::default() });
             self.catalogue.version += 1;
             self.catalogue
                 .seal(until, vec![File { id, feeders: vec![0, 1, 2, 3].into(), seal, holders: vec![0, 1] }]);

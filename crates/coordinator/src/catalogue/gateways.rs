@@ -8,7 +8,7 @@ use std::time::Duration;
 use nordlicht_core::catalogue::{
     Change, CheckedDisk, CheckedLog, DiskStamp, FileId, Restart, SavedLog, settled_before,
 };
-use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::member::{GatewayReport, LogReport};
 use nordlicht_core::message::sealed::Progress;
 use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
 use nordlicht_wire::Window;
@@ -218,6 +218,11 @@ impl Gateways {
         if cluster.catalogue.has_checked(index, report.stamp) && !cluster.catalogue.is_unchecked(index) {
             (gateway.away_since, gateway.inventory) = (now, None);
         }
+    }
+
+    /// As the gateway has last reported it.
+    pub fn log(&self, gateway: u16) -> Option<&LogReport> {
+        Some(&self.all.get(&gateway)?.heard.as_ref()?.report.log)
     }
 
     pub fn on_progress(&mut self, gateway: u16, progress: Progress) {

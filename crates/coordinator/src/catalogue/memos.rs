@@ -51,6 +51,11 @@ struct Contents {
     /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
     #[serde(default)]
     logs: BTreeMap<u16, u64>,
+    /// The gateways whose entries in `logs` are a backup's, or name no run that has saved anything.
+    #[serde(default)]
+    unproven_logs: BTreeSet<u16>,
+    #[serde(default)]
+    awaits_comparison: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,7 +126,11 @@ impl Memos {
             true => last.map(|(.., last)| last.refilled.clone()).unwrap_or_default(),
             false => logs.clone(),
         };
+        let unproven =
+            catalogue.disks.iter().filter(|(it, disk)| catalogue.is_unchecked(**it) || disk.log_saved == 0);
         let contents = Contents {
+            awaits_comparison: catalogue.awaits_comparison(&(Window(0)..Window::NEVER)),
+            unproven_logs: unproven.map(|(gateway, _)| *gateway).collect(),
             refilled,
             logs,
             revoked_tokens: map.settings.revoked_tokens.clone(),
@@ -206,6 +215,19 @@ impl Memos {
             }
         }
         memos
+    }
+
+    /// Whether the last memo of any undone history says that a restore still awaited its comparison.
+    pub fn was_uncompared(&self, state: &State, catalogue: &Catalogue) -> bool {
+        self.of_undone_times(state, catalogue).values().any(|(memo, _)| memo.awaits_comparison)
+    }
+
+    /// By gateway: the last run of its log that the coordinators of an undone time have seen.
+    pub fn last_runs(&self, state: &State, catalogue: &Catalogue) -> BTreeMap<u16, u64> {
+        let oldest_first = self.of_undone_times(state, catalogue).into_values();
+        let runs = oldest_first
+            .flat_map(|(memo, _)| memo.logs.iter().filter(|it| !memo.unproven_logs.contains(it.0)));
+        runs.map(|(gateway, run)| (*gateway, *run)).collect()
     }
 
     /// Files that had left the gateways in an undone time, newest first.

@@ -12,6 +12,7 @@ pub(crate) mod missing;
 mod repair;
 mod retention;
 mod sealing;
+mod setbacks;
 mod tenures;
 mod uploads;
 
@@ -193,6 +194,7 @@ impl History {
             .extend(self.gateways.changes(at, cluster, |gateway, run| self.memos.was_refilled(gateway, run)));
         self.inventories.add_to(at.window(), catalogue, &mut changes);
         self.memos.note_replaced(state, catalogue, &mut changes);
+        setbacks::plan(&self.memos, &self.gateways, (state, cluster), &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         tenures::end_parted(cluster, &states, &mut changes);
         tenures::plan(past_readings, cluster, &states, &mut changes);

@@ -84,9 +84,11 @@ impl State {
             let checked_before = disk.map(|disk| disk.stamp.boot);
             let new = Committed { id, lacks_history: node.role == Role::Aggregator, checked_before };
             let former = folders.committed.insert(node, new);
-            if let Some(former) =
-                former.filter(|it| checked_before.is_some() && it.checked_before == checked_before)
-            {
+            let is_empty = disk.is_some_and(|disk| disk.log_saved == 0);
+            let is_unknown = |it: &Committed| {
+                it.checked_before.is_some() && (it.checked_before == checked_before || is_empty)
+            };
+            if let Some(former) = former.filter(is_unknown) {
                 expect_unknown_log(Arc::make_mut(&mut cluster.catalogue), node.index, former.id);
             }
         }
@@ -102,7 +104,7 @@ impl State {
     }
 }
 
-/// The gateway gives up a folder that the catalogue never got to check, and may have acked readings there. The log that the
+/// The gateway gives up a folder that the catalogue never got to check, or found empty, and may have acked readings there. The log that the
 /// catalogue knows is an earlier one, and must not pass for whole if it returns.
 fn expect_unknown_log(catalogue: &mut Catalogue, gateway: u16, folder: FolderId) {
     catalogue.disks.entry(gateway).and_modify(|disk| (disk.log_run, disk.log_saved) = (folder.0, u64::MAX));

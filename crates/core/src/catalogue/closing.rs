@@ -167,7 +167,7 @@ impl Catalogue {
     }
 
     /// Whether no log or file is known whose return would make up for it.
-    pub(super) fn is_lasting(&self, loss: &Loss) -> bool {
+    pub fn is_lasting(&self, loss: &Loss) -> bool {
         !loss.is_proven()
             && loss.tenures.is_empty()
             && !self.recalled.lost_lists.values().any(|it| it == loss)

@@ -195,6 +195,13 @@ pub enum Change {
     Shortfalls(Vec<(FeederId, Range<Window>)>),
     /// Every region's files of the [uncompared time](Catalogue::uncompared) have been held against its windows.
     Compared,
+    /// A memo knows of a later log of the gateway than the one that it has shown since the restore. It follows that
+    /// gateway's check. Since format 6.
+    WentBack {
+        gateway: u16,
+    },
+    /// By a memo, a restore in the undone time still awaited its comparison. Since format 6.
+    WasUncompared,
 }
 
 impl Edit {
@@ -406,6 +413,8 @@ impl Catalogue {
             Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
             Change::Shortfalls(ref shortfalls) => self.name_shortfalls(at, shortfalls),
+            Change::WentBack { gateway } => self.lose_later_log(at, gateway),
+            Change::WasUncompared => self.await_earlier_comparison(),
             Change::Compared => self.untracked.forget_restore(),
             Change::Close(ref within) => self.closed = self.closable(within).into(),
         }

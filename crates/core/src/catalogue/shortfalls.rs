@@ -9,9 +9,10 @@ use std::ops::Range;
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::untracked::open_from;
 use super::{Catalogue, Loss};
 use crate::ClusterTime;
-use crate::ranges::without;
+use crate::ranges::{overlap, without};
 
 /// What an aggregator has found by holding a region's sealed files against its published windows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,12 +32,30 @@ impl Catalogue {
 
     /// Names a possible loss. It extends an earlier one of the same feeders, since shortfalls are found 10 s at a time.
     pub(super) fn name_shortfalls(&mut self, at: ClusterTime, shortfalls: &[(FeederId, Range<Window>)]) {
-        let mut loss = Loss::new(at, shortfalls.iter().cloned());
+        // An old snapshot lacks all that came later too, and a crash takes the aggregators' last counts along.
+        let to_restore = |(feeder, windows): &(FeederId, Range<Window>)| {
+            let restored = self.undone_around(windows).map(|undone| undone.end.min(at.window()));
+            (*feeder, windows.start..restored.fold(windows.end, Window::max))
+        };
+        let mut loss = Loss::new(at, shortfalls.iter().map(to_restore));
         let extends = |old: &Loss| old.feeders == loss.feeders && !old.contested && self.is_lasting(old);
         if let Some(old) = self.losses.iter().rposition(extends).map(|place| self.losses.remove(place)) {
             loss.name([old.parts(), loss.parts()].concat());
         }
         self.add_told_loss(loss);
+    }
+
+    /// The undone times in which readings of `windows` may have been acked.
+    fn undone_around(&self, windows: &Range<Window>) -> impl Iterator<Item = &Range<Window>> {
+        self.undone().iter().filter(|undone| overlap(&(open_from(undone.start)..undone.end), windows))
+    }
+
+    /// Whether a final count of `windows` may be from files that a restore has left short. Earlier counts may have been
+    /// too few to show that for these very windows.
+    pub fn doubts_counts(&self, windows: &Range<Window>) -> bool {
+        let may_be_lost = |loss: &Loss| overlap(&loss.windows, windows) && self.is_lasting(loss);
+        self.undone_around(windows).next().is_some()
+            && (self.awaits_comparison(windows) || self.losses.iter().any(may_be_lost))
     }
 
     /// Whether one loss names all of the feeder's `windows`.
@@ -46,10 +65,10 @@ impl Catalogue {
         own.any(|loss| without(&all, &loss.ranges()).is_empty())
     }
 
-    /// Whether the feeder has a file of `windows` that was sealed before the last restore. The restore can't have
+    /// Whether the feeder has a file of `windows` that was sealed before the restore of that time. The restore can't have
     /// changed that file, so a window that was counted from it needs no second count.
     pub fn has_file_from_before_restore(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        let restored = self.undone().last().map_or(Window::NEVER, |undone| undone.end);
+        let restored = self.undone_around(windows).map(|undone| undone.end).min().unwrap_or(Window::NEVER);
         self.counted_files(feeder, windows).any(|file| Window::of_ms(file.id.attempt()) < restored)
     }
 }

@@ -14,6 +14,9 @@ use crate::ranges::{hull, overlap};
 
 /// Beyond this the two oldest become one.
 const RESTORES_KEPT: usize = 16;
+/// Among the sites, this stands for a log that an earlier restore has lost unheard. Stored catalogues have no room for a
+/// field.
+const LOST_EARLIER: u16 = u16::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Untracked {
@@ -211,8 +214,17 @@ impl Catalogue {
     /// their sealed files against what was published.
     pub fn uncompared(&self) -> Option<Range<Window>> {
         let Untracked { undone, sites, lost, .. } = &self.untracked;
-        let last = undone.last().filter(|_| !sites.is_empty()).map(|it| open_from(it.start)..it.end)?;
-        Some(lost.values().fold(last, |all, (windows, _)| hull(&all, windows)))
+        let last = undone.last().filter(|_| !sites.is_empty())?;
+        let earlier = undone.iter().rev().nth(1).filter(|_| sites.contains_key(&LOST_EARLIER));
+        let first = open_from(earlier.map_or(last.start, |earlier| earlier.start.min(last.start)));
+        Some(lost.values().fold(first..last.end, |all, (windows, _)| hull(&all, windows)))
+    }
+
+    /// The undone time had a restore of its own, which still [awaited its comparison](Self::awaits_comparison).
+    pub(super) fn await_earlier_comparison(&mut self) {
+        if self.uncompared().is_some() {
+            self.untracked.sites.insert(LOST_EARLIER, String::new());
+        }
     }
 
     /// Whether a log of `windows` was lost unheard after a restore, and their comparison is yet to come. Nothing else
@@ -221,6 +233,8 @@ impl Catalogue {
         let mut lost =
             self.untracked.lost.iter().filter(|(gateway, _)| !self.recalled.left.contains(gateway));
         lost.any(|(_, (own, _))| overlap(own, windows))
+            || self.untracked.sites.contains_key(&LOST_EARLIER)
+                && self.uncompared().is_some_and(|all| overlap(&all, windows))
     }
 
     /// Returns what has to count as lost with this log. Two untracked ones may have been the pair of any feeder.
@@ -229,9 +243,29 @@ impl Catalogue {
         gateway: u16,
         former: Option<FormerLog>,
     ) -> Vec<(FeederId, Tenure)> {
-        let Untracked { logs, sites, lost, unchecked, .. } = &mut self.untracked;
-        let own = logs.get(&gateway).filter(|_| unchecked.contains(&gateway));
-        let Some(own) = own else { return Vec::new() };
+        let own = self.untracked.logs.get(&gateway).filter(|_| self.is_unchecked(gateway)).cloned();
+        own.map_or(Vec::new(), |own| self.pair_with_lost_logs(gateway, &own, former))
+    }
+
+    /// The log that the gateway has shown lacks what it saved in a later one, during the undone time.
+    pub(super) fn lose_later_log(&mut self, at: ClusterTime, gateway: u16) {
+        let Some(windows) = self.uncompared() else { return };
+        let passed_for_whole = Arc::make_mut(&mut self.recalled).left.remove(&gateway);
+        if passed_for_whole || !self.untracked.lost.contains_key(&gateway) {
+            let lost = self.pair_with_lost_logs(gateway, &windows, None);
+            self.lose_tenures(at, lost);
+            self.rely_on_untracked(|lost, _| lost == gateway);
+        }
+    }
+
+    /// Notes that the gateway has lost its `own` windows. Returns what it may have shared with another lost log.
+    fn pair_with_lost_logs(
+        &mut self,
+        gateway: u16,
+        own: &Range<Window>,
+        former: Option<FormerLog>,
+    ) -> Vec<(FeederId, Tenure)> {
+        let Untracked { sites, lost, .. } = &mut self.untracked;
         // One that had left may have had a single other copy. But of two that had, the later has named any loss.
         let have_left = |other: &u16| [*other, gateway].iter().all(|it| self.recalled.left.contains(it));
         let partners = lost
