@@ -2,6 +2,10 @@
 
 Testers noted these, and had no time to show or rule them out. Few have been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
 
+## From the stories
+
+- An enrolment was refused because gateways were unheard, and took effect 0.5 s later: a retry with the same id had entered the log just behind the refusal, which is not remembered. Seen in story 785, whose operator retries every 200 ms. Not played through an aggregator.
+
 ## Control, at d131652 and 24fbadd
 
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.
@@ -13,7 +17,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 ## Answers, at d6a1ee5
 
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
-- 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
 - Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bugs/stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bugs/stream-loses-windows-around-a-pause.md).
 
 ## Megawatts from the gateways, and medians, at 2eb905f

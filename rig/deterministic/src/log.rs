@@ -4,12 +4,12 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Cluster, Command, State, judge_removal};
+use nordlicht_coordinator::state::{Cluster, Command, Restore, State, judge_removal};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::Order;
 use rand::Rng;
 
-use crate::{MS, Micros};
+use crate::{MS, Micros, trace};
 
 pub struct Log {
     /// The state after each entry, from none on.
@@ -20,6 +20,8 @@ pub struct Log {
     pub orders: Vec<Order>,
     /// Every coordinator has been off since the last leader, so those that start begin a new history.
     pub has_lapsed: bool,
+    /// The coordinators have been given a backup, and the log has yet to say so.
+    pub restore: Option<Restore>,
     election_ends: Micros,
 }
 
@@ -33,6 +35,7 @@ impl Log {
             leader: None,
             orders: Vec::new(),
             has_lapsed: false,
+            restore: None,
             election_ends: 0,
         }
     }
@@ -82,7 +85,11 @@ impl Log {
     pub fn append(&mut self, command: &Command) {
         let mut state = State::clone(&self.states[self.states.len() - 1]);
         state.apply(self.states.len() as u64, command);
+        trace(|| format!("entry {}: {command:?}", self.states.len()));
         self.states.push(Arc::new(state));
+        self.restore.take_if(
+            |_| matches!(command, Command::Boot { beginning: Some(it), .. } if it.restore.is_some()),
+        );
     }
 
     pub fn cluster(&self) -> &Cluster {

@@ -12,8 +12,10 @@ use nordlicht_wire::{
     CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
+use crate::book::Book;
 use crate::constants::REGIONS;
 use crate::copies::Copies;
+use crate::fleet::factory_id;
 use crate::heard::{ALLOWED, Heard};
 use crate::plan::Plan;
 use crate::reached::Reached;
@@ -80,6 +82,8 @@ pub struct Oracle {
     pub tally: Tally,
     /// The first broken promise.
     pub failure: Option<String>,
+    /// Set in a story, which destroys more than one disk. The book then takes the place of the checks of readings here.
+    pub book: Option<Book>,
     pub majority: usize,
     /// See [`Plan::loses_time`] and [`Plan::misdates`].
     pub loses_time: bool,
@@ -178,6 +182,9 @@ impl Oracle {
         clock: DeviceTime,
         event: Event,
     ) {
+        if let Some(book) = &mut self.book {
+            return book.on_device(now, factory_id(device), event);
+        }
         let has_twin = self.twinned.contains_key(&(device % FIRST_TWIN));
         match event {
             Event::Sampled(reading) => {

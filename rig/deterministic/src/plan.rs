@@ -445,17 +445,23 @@ impl Plan {
             let during = from..healed.min(from + rng.random_range(length / 2..=length));
             faults.extend(draw_faults(rng, &nodes, unlucky).into_iter().map(|fault| (during.clone(), fault)));
         }
+        let meters = draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5));
+        Self { steps, meters, faults, healed, ..Self::calm(nodes, FEEDER_SIZES.into()) }
+    }
+
+    /// No fault, and a steady frequency.
+    pub(crate) fn calm(nodes: Vec<NodeId>, feeders: Vec<u32>) -> Self {
         Self {
             nodes,
             sites: None,
-            feeders: FEEDER_SIZES.into(),
+            feeders,
             weight: 0,
-            steps,
-            meters: draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
+            steps: vec![(0, 50_000)],
+            meters: vec![(1.0, MeterKind::DEFAULT)],
             slow: Vec::new(),
             bundled: Vec::new(),
-            faults,
-            healed,
+            faults: Vec::new(),
+            healed: 0,
             lone: None,
             timed_from: None,
             paged_from: None,

@@ -11,6 +11,7 @@ use nordlicht_coordinator::state::Founding;
 use nordlicht_coordinator::time::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
+use nordlicht_core::folder::{FolderDuty, FolderSeen};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
@@ -20,7 +21,7 @@ use nordlicht_wire::SigningKey;
 use rand::Rng;
 
 use crate::clock::Clock;
-use crate::constants::{COMMAND_SEED, CONTROL, WALL_AT_START_US};
+use crate::constants::{COMMAND_SEED, CONTROL, TOKEN_SEED, WALL_AT_START_US};
 use crate::copies::Tail;
 use crate::gateway::GatewayProcess;
 use crate::network::{Network, Packet, Payload};
@@ -38,12 +39,21 @@ pub enum Machine {
     Coordinator(Box<Coordinator>),
 }
 
+/// The data folder that a server's disk stands for, and what the node has last asked of its driver about it.
+#[derive(Default)]
+pub struct Folder {
+    pub seen: FolderSeen,
+    pub duty: Option<FolderDuty>,
+}
+
 pub struct Server {
     pub id: NodeId,
     pub machine: Option<Machine>,
     /// A running aggregator's, and when it next follows a view.
     pub history: Option<(Arc<HistoryStore>, HistoryWriter, Micros)>,
     pub disk: MemoryDisk,
+    /// Only a story names folders. Otherwise a node passes for being on the same one, whatever that holds.
+    pub folder: Option<Folder>,
     pub old_disk: Snapshot,
     pub tail: Tail,
     /// What a coordinator keeps on disk: its time mark, and how much of the log it has applied.
@@ -84,6 +94,7 @@ impl Server {
             machine,
             history: None,
             disk,
+            folder: None,
             old_disk,
             tail: Tail::default(),
             mark,
@@ -118,6 +129,11 @@ impl Server {
     pub fn start(&mut self, founding: &Arc<Founding>, thresholds: Thresholds, network: &mut Network) {
         (self.clock, self.told) = (Clock::draw(&mut network.rng), None);
         let (me, boot): (NodeId, u64) = (self.id, network.rng.random());
+        if let Some(Folder { seen, duty }) = &mut self.folder {
+            let is_data = |name: &str| [".seg", ".sealed", ".windows"].iter().any(|it| name.ends_with(it));
+            seen.has_served = self.disk.files().iter().any(|(name, _)| is_data(name));
+            (seen.mounted, *duty) = (None, None);
+        }
         let coordinators = founding.nodes.keys().copied().filter(|it| it.role == Role::Coordinator).collect();
         self.machine = Some(match me.role {
             Role::Gateway => {
@@ -147,7 +163,7 @@ impl Server {
             }
             Role::Coordinator => {
                 let (founding, wall) = (Some(founding.clone()), WallTime(self.wall_us + network.now));
-                let token_key = SigningKey::from_bytes(&[4; 32]).verifying_key();
+                let token_key = SigningKey::from_bytes(&TOKEN_SEED).verifying_key();
                 let setup =
                     Setup { me, boot, coordinators, founding, token_key, wall, mark: self.mark, thresholds };
                 Machine::Coordinator(Box::new(Coordinator::new(self.now(network.now), setup)))
@@ -200,6 +216,16 @@ impl Server {
         }
     }
 
+    fn show_folder(&mut self) {
+        let Some(Folder { seen, duty }) = &mut self.folder else { return };
+        *duty = match &mut self.machine {
+            Some(Machine::Gateway(process)) => process.gateway.on_folder(*seen),
+            Some(Machine::Aggregator(aggregator)) => aggregator.on_folder(*seen),
+            _ => None,
+        };
+        seen.is_chosen &= *duty != Some(FolderDuty::DropChoice);
+    }
+
     pub fn tick(&mut self, network: &mut Network) {
         if self.paused || network.now < self.next_tick {
             return;
@@ -209,6 +235,7 @@ impl Server {
             Role::Aggregator => network.now + 16 * MS,
             _ => network.now + 4 * MS,
         };
+        self.show_folder();
         let (now, out) = (self.now(network.now), &mut self.out);
         match &mut self.machine {
             None => {}

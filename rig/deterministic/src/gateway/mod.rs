@@ -37,7 +37,7 @@ type Nanos = u64;
 
 pub struct GatewayProcess {
     id: NodeId,
-    gateway: Gateway,
+    pub gateway: Gateway,
     turns: Turns,
     io: Io,
     /// How it rests after its last turn.

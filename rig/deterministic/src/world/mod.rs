@@ -6,6 +6,7 @@ mod maintenance;
 mod meters;
 mod past;
 mod staleness;
+mod story;
 mod timeliness;
 mod totals;
 
@@ -23,7 +24,8 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use staleness::{longest_unshown, newest_windows, stale_times};
+pub use staleness::{first_unmarked_backlog, longest_unshown, newest_windows, stale_times};
+pub use story::{StoryTally, play_story};
 use timeliness::Owed;
 use totals::{Told, shown};
 
@@ -245,7 +247,9 @@ impl World {
                     Some(Machine::Gateway(_)) => {
                         self.oracle.on_disk(now, server.id.index, &server.durable_blocks(), now)
                     }
-                    Some(Machine::Coordinator(it)) => it.start.begins = self.log.has_lapsed,
+                    Some(Machine::Coordinator(it)) => {
+                        (it.start.begins, it.start.restore) = (self.log.has_lapsed, self.log.restore.clone())
+                    }
                     _ => {}
                 }
             }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use nordlicht_api::reply::Aggregate;
 
-use super::World;
+use super::{World, shown};
 use crate::constants::{REGIONS, WALL_AT_START_US};
 use crate::plan::Plan;
+use crate::server::Machine;
 use crate::{MS, Micros};
 
 const LOOK_EVERY: Micros = 50 * MS;
@@ -52,7 +53,34 @@ pub fn longest_unshown(plan: Plan, seed: u64, from: Micros) -> Result<Micros, St
     Ok(longest)
 }
 
+/// Plays a plan. Returns the first answer about the last 20 s that lacks a reading which was acked before the question,
+/// and is not `stale`. A sweep makes that check of the newest windows only, which no backlog is for.
+pub fn first_unmarked_backlog(plan: Plan, seed: u64) -> Result<Option<(Micros, Aggregate)>, String> {
+    let mut first = None;
+    World::new(plan, seed).run_watched(|world| {
+        let now = world.network.now;
+        if first.is_none() && now.is_multiple_of(2 * LOOK_EVERY) {
+            first = world.short_answer(100).map(|shown| (now, shown));
+        }
+    })?;
+    Ok(first)
+}
+
 impl World {
+    fn short_answer(&self, windows: u64) -> Option<Aggregate> {
+        let now = self.network.now;
+        self.servers.iter().filter(|server| server.is_running()).find_map(|server| {
+            let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
+            let view = aggregator.view(server.now(now))?;
+            shown(&view, |current| current.minus(windows)).into_iter().find_map(|(region, all)| {
+                let region = view.served(region)?;
+                let asked = now.saturating_sub(region.time.0 - region.acks_counted_to.0);
+                all.into_iter()
+                    .find(|it| !it.stale && it.revision < self.oracle.acked_by(asked, it.id, it.window()))
+            })
+        })
+    }
+
     fn is_sure(&self, windows: u64) -> bool {
         let shown = self.shown(|current| current.minus(windows));
         (0..REGIONS).all(|region| shown.iter().filter(|(of, _)| *of == region).count() >= 2)
