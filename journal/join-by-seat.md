@@ -72,3 +72,7 @@ See [power-cut-forgets-offline-demand](bugs/power-cut-forgets-offline-demand.md)
 
 Joined loads are new kinds of message. Aggregators and controllers are upgraded before gateways, and take both kinds. A controller of 0.5.1 drops joined loads, and caps its pushes by the census, as it does whenever loads are missing.
 A gateway beside relays of 0.5.1 gets no answer, so none of its loads is whole.
+
+## A trap
+
+Comparing a seat's stated and believed reading in the vectorised pass made the compiler halve its vectors. Comparing the stated power with the rating doesn't, and picks out the same seats and a few more.

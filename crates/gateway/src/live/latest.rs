@@ -13,7 +13,7 @@ use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, Sea
 
 /// A seat's index has three bytes.
 pub const MAX_SEATS: SeatId = 1 << 24;
-/// The bits of a seat's kind. Its reading is usual if it is heard and believed, and holds no command or has a current report.
+/// The bits of a seat's kind. Its reading is usual if it is heard and within the rating, and holds no command or has a current report.
 pub const UNREAD: u8 = 1;
 pub const UNUSUAL: u8 = 2;
 pub const USUAL: u8 = 4;
@@ -347,7 +347,7 @@ pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8])
         let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
         let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
         add(&mut sums.devices, is_heard, 1);
-        let is_usual = is_heard & (!holds | is_current) & (seat.reading == stated.reading);
+        let is_usual = is_heard & (!holds | is_current) & (stated.power_w().unsigned_abs() <= most_w);
         *kind = (only_if(!seat.has_reading(), UNREAD.into())
             | only_if(seat.has_reading() & !is_usual, UNUSUAL.into())
             | only_if(is_usual, USUAL.into())
