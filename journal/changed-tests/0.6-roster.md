@@ -15,6 +15,7 @@ A restore [no longer undoes enrolments](../roster-never-goes-back.md). Tests tha
 | `undone-move-doubles-readings` and its three variants, `restart-forgets-undone-move` | The move was repeated. Only the backlogs of devices that stayed had to be acked | Nothing is repeated. All 40 devices' backlogs must be acked | Stricter |
 | `late-pair-doubles-undone-move` | The pair started after 35 acks of every device | It starts once `status` names it as awaited | Nothing is acked while two gateways are unheard. It has still counted as down first |
 | `saved/readded.py`, for two cases | 25 acks before the two gateways were removed. The control took 75 more while they were away | It waits for `status` to name them. The control starts them before any ack | The same. What the cases judge is unchanged |
+| `removal-hides-loss-after-restore` | The gateway whose disk is new since the backup started unasked | It gets `use-this-disk`, as the manual says | Otherwise two gateways are unheard, and nothing is acked |
 | `restore-strands-moved-devices` | The device had to return to its former seat, and get any ack within 35 s | It must stay on its new seat, and get an ack within 20 s | The move holds |
 
 ## Rust tests

@@ -25,6 +25,8 @@ def removal_hides_loss_after_restore(stage: Stage) -> Wrong | None:
     cluster.start_nodes(owner)
     fleet.collect(50)
     if not stage.control:
+        # The backup names the owner's former folder.
+        cluster.use_disk(owner)
         restore(cluster, log, absent=[copy])
     fleet.collect(50)
     if attempt(cluster, "node", "remove", copy, seconds=20)[0] != 0:

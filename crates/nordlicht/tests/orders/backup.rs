@@ -126,15 +126,18 @@ fn a_move_since_the_backup_holds_and_its_pages_and_windows_are_whole() {
         let page = cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?;
         page.readings.iter().filter(|it| it.feeder == 2).nth(5).map(|it| it.time..it.time + 1)
     });
+    let window = Window::of_ms(times.start);
+    let enrolled = |cluster: &Cluster| {
+        let whole = |feeder| {
+            let windows = cluster.client().windows(Scope::Feeders, &[feeder], window..window.plus(1)).ok()?;
+            windows.into_iter().find(|it| !it.stale)
+        };
+        [0, 2].map(|feeder| eventually("a whole window", || whole(feeder)).enrolled)
+    };
+    let before = enrolled(&cluster);
     restore(&mut cluster, &backup);
     assert_starts_stopped(&mut cluster);
-    let window = Window::of_ms(times.start);
-    let whole = |feeder| {
-        let windows = cluster.client().windows(Scope::Feeders, &[feeder], window..window.plus(1)).ok()?;
-        windows.into_iter().find(|it| !it.stale)
-    };
-    let [old, new] = [0, 2].map(|feeder| eventually("a whole window", || whole(feeder)).enrolled);
-    assert_eq!(new, old + 2);
+    assert_eq!(enrolled(&cluster), before);
     let found = eventually("a whole page", || page(&cluster, 0, &times).filter(|it| !it.stale));
     assert_eq!(Vec::from_iter(found.readings.iter().map(|it| it.feeder)), [2]);
     assert!(cluster.audit().last().unwrap().contains("1 seat(s) given and 1 ended"));
@@ -152,8 +155,7 @@ fn no_export_passes_for_whole_if_a_restore_has_found_no_roster() {
     restore(&mut cluster, &backup);
     // As the folders of release 0.5.1 are.
     for gateway in cluster.nodes().into_iter().filter(|node| node.role == Role::Gateway) {
-        let files = cluster.files(gateway).into_iter().filter(|(name, _)| name != "roster").collect();
-        cluster.put_files(gateway, &files);
+        std::fs::remove_file(cluster.dir.data_path(gateway).join("roster")).unwrap();
     }
     assert_starts_stopped(&mut cluster);
     cluster.await_status("the verdict", |status| status.roster_lost);
