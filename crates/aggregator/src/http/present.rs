@@ -94,7 +94,8 @@ pub struct Stream {
     /// The first window that it has carried since it began or skipped, and the last.
     carried: Option<(Window, Window)>,
     told_at: BTreeMap<RegionId, ClusterTime>,
-    /// By region, the first window that the client has had and that may change after the region's last news.
+    /// By region, the first window that may change after the region's last news. It begins before the stream does, since
+    /// the client may have those windows from an earlier stream.
     open_from: BTreeMap<RegionId, Window>,
     behind: u64,
     /// When its last event was made, and how long the client then took over it.
@@ -149,7 +150,7 @@ impl Stream {
         let (mut windows, mut revised) = (Vec::new(), Vec::new());
         for (region, Answer { part, doubted_until }) in answers {
             let is_safe = |window: Window| doubted_until < Some(window);
-            let open_from = self.open_from.entry(region).or_insert(first);
+            let open_from = self.open_from.entry(region).or_insert(first.minus(KEPT_WINDOWS));
             match &part {
                 Ok(part) if is_safe(oldest.max(first)) => {
                     // After a skip, the windows before `first` are left out too.
