@@ -4,7 +4,7 @@ Testers noted these, and had no time to show or rule them out. Few have been rep
 
 ## From the stories
 
-- An enrolment was refused because gateways were unheard, and took effect 0.5 s later: a retry with the same id had entered the log just behind the refusal, which is not remembered. Seen in story 785, whose operator retries every 200 ms. Not played through an aggregator.
+- An enrolment was refused because gateways were unheard, and took effect 0.5 s later: a retry with the same id had entered the log just behind the refusal, which is not remembered. Seen in stories 785 and 1392, whose operator retries every 200 ms. Not played through an aggregator.
 
 ## Control, at d131652 and 24fbadd
 

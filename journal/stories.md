@@ -46,7 +46,8 @@ The first row's stories differ a little from the others': they had no mounts und
 | An enrolment took effect after its refusal, through a retry that had crossed that refusal | 785 | A [lead](leads.md) |
 | A feeder was made 12 s before a crash with an old snapshot, so no aggregator had a count of it | 468, by the look of its log | Impossible to notice, as above |
 
-The last sweep of seeds 0 to 999 had 5 failures: 446, 468, 709, 785, and 162, where a copy of a lost disk had survived under a mount point. It played 2,263 enrolments, 2,226 restores and 3,901 starts on a wrong folder.
+Before the fix of seed 709, a sweep of seeds 0 to 999 had 5 failures: 446, 468, 709, 785, and 162, where a copy of a lost disk had survived under a mount point. It played 2,263 enrolments, 2,226 restores and 3,901 starts on a wrong folder.
+After it, seeds 1000 to 1499 had 2. Seed 1392 is like 785. In seed 1039 a gateway is back on the backup's folder, its partner is dead, and [no memo tells](bugs/restore-undoes-folder-commit.md), so a second of readings is lost unnamed.
 
 ## Left to try
 
