@@ -27,6 +27,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The figures of 0.5](figures-of-0.5.md)
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes.md)
 - [A quicker build](build.md)
+- [What the designs of 0.6 cost](cost-of-0.6.md)
 
 ## Devices
 
@@ -39,6 +40,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Replacing the devices' keys](spare-keys.md)
 - [A way through firewalls](tunnel.md)
 - [When a lane turns to a tunnel](tunnel-lanes.md)
+- [A NAT that remembers a dead path](dead-flows.md)
 
 ## Saving readings
 
@@ -57,6 +59,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A year of catalogue](packed-catalogue.md)
 - [Retention that a clock can't hurry](retention.md)
 - [The archive](archive.md)
+- [One committed folder for each node](committed-folders.md)
+- [No count falls silently](no-count-falls.md)
 
 ## Windows and the API
 
@@ -81,6 +85,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Slow meters in every window](carried-readings.md)
 - [Products, schedules, the stream of setpoints and energy](products.md)
 - [One verdict on delivery](delivery.md)
+- [How a file says what it may lack](caveats.md)
+- [What lies between a client and the aggregators](between-client-and-aggregator.md)
 
 ## Control
 
@@ -102,6 +108,11 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [How far one device is believed](belief.md)
 - [A quorum of the devices that can obey](quorum-of-the-counted.md)
 - [Winning back the bounds of steering](restored-steering.md)
+- [Joining a feeder's two sources by seat](join-by-seat.md)
+- [Gateways read the relays' registers](gateways-read-registers.md)
+- [Steering on the joined load](joined-steering.md)
+- [Publishing a feeder's least and most load](feeders-at-risk.md)
+- [The quorum is logged](logged-quorum.md)
 
 ## Orders, time and restores
 
@@ -117,6 +128,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Cluster time](cluster-time.md)
 - [A clock that NTP can't bend, and a time that follows NTP](steady-clock.md)
 - [Rolling upgrades and reloads](rolling-upgrades.md)
+- [The roster never goes back](roster-never-goes-back.md)
+- [Previews of orders](previews.md)
 
 ## Placement and overload
 
@@ -164,6 +177,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Tests that fail by chance](flaky-tests.md)
 - [Fault tests and judges that changed since 0.3.0](changed-tests.md)
 - [Where the documents disagreed](contradictions.md)
+- [Stories: enrolments, restores and wrong folders under one oracle](stories.md)
 
 ## Bugs
 
