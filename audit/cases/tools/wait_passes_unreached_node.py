@@ -43,5 +43,10 @@ def wait_passes_unreached_gateway(stage: Stage) -> Wrong | None:
 
 
 @case
+def wait_passes_unheard_gateway(stage: Stage) -> Wrong | None:
+    return restart_unreached(stage, "gateway:0", "sport")
+
+
+@case
 def wait_passes_unreached_aggregator(stage: Stage) -> Wrong | None:
     return restart_unreached(stage, "aggregator:1", "dport")

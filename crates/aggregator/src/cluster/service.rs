@@ -13,8 +13,9 @@ use nordlicht_wire::FeederId;
 
 /// A feeder counts as running for so long after a reading or a join of its devices.
 const RUNS_FOR: Duration = Duration::from_secs(5);
-/// Devices that get no acks turn to another gateway after 1 s, and do so again in every second window.
-const ACKS_ARE_MISSED: Duration = Duration::from_secs(2);
+/// Devices that get no acks turn to another gateway after 1 s, and do so again in every second window. That gateway's
+/// report shows their joins up to 1 s later.
+const ACKS_ARE_MISSED: Duration = Duration::from_secs(3);
 /// Devices must go without a relay's answers for 5 s before its reports say that it is unreached.
 const WELCOMES_ARE_MISSED: Duration = Duration::from_secs(7);
 
@@ -33,6 +34,10 @@ struct Feeder {
     readings_per_s: u32,
     /// Until then, most of its devices count as lacking their acks.
     deserted_until: Mono,
+    /// The gateway that last had its readings, with that gateway's boot.
+    heard_by: Option<(NodeId, u64)>,
+    /// By then its devices will have said so if they don't hear that gateway.
+    proven_at: Mono,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,7 +58,7 @@ impl Service {
     pub fn on_report(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {
         let known = self.nodes.get(&from).copied();
         let (mark, has_restarted, hears, delay) = if let Some(gateway) = &report.gateway {
-            self.watch_feeders(now, gateway, map);
+            self.watch_feeders(now, from, gateway, map);
             // A gateway that has lost all its feeders may have lost them for a cause.
             let has_restarted =
                 known.is_some_and(|it| it.mark != gateway.stamp.boot) || gateway.owned.is_empty();
@@ -71,12 +76,17 @@ impl Service {
         self.nodes.insert(from, Node { mark, proven_at: proven_at.or(hears.then_some(now + delay)) });
     }
 
-    fn watch_feeders(&mut self, now: Mono, report: &GatewayReport, map: &ClusterMap) {
+    fn watch_feeders(&mut self, now: Mono, from: NodeId, report: &GatewayReport, map: &ClusterMap) {
+        let heard_by = Some((from, report.stamp.boot));
+        let proven_at = if self.nodes.contains_key(&from) { now + ACKS_ARE_MISSED } else { now };
         let feeders = Arc::make_mut(&mut self.feeders);
         feeders.resize(map.placements.len(), Feeder::default());
         for owned in report.owned.iter().filter(|it| it.accepted_per_s > 0) {
             if let Some(feeder) = feeders.get_mut(usize::from(owned.feeder)) {
                 (feeder.runs_until, feeder.readings_per_s) = (now + RUNS_FOR, owned.accepted_per_s);
+                if feeder.heard_by != heard_by {
+                    (feeder.heard_by, feeder.proven_at) = (heard_by, proven_at);
+                }
             }
         }
         for &(id, joins_per_s) in report.strays.iter().filter(|it| it.1 > 0) {
@@ -94,6 +104,7 @@ impl Service {
         let placed = self.feeders.iter().zip(&map.placements).zip(0..=FeederId::MAX);
         let running = placed.filter(|((feeder, _), _)| now < feeder.runs_until);
         let running = Vec::from_iter(running.map(|((feeder, placement), id)| (id, feeder, placement)));
+        let mut has_only_new_feeders = false;
         let is_needed = match node.role {
             Role::Relay => running.iter().any(|(.., placement)| placement.relays.contains(&node.index)),
             Role::Gateway => {
@@ -102,9 +113,14 @@ impl Service {
                 if own.peek().is_none() {
                     let running = Vec::from_iter(running.iter().map(|(id, _, placement)| (*id, **placement)));
                     return is_due_a_feeder(node, &running, map, roster).then_some(Lack::ServesNone);
-                } else if own.all(|(_, feeder, _)| now < feeder.deserted_until) {
+                }
+                let mut kept = own.map(|it| it.1).filter(|it| now >= it.deserted_until).peekable();
+                if kept.peek().is_none() {
                     return Some(Lack::ServesNone);
                 }
+                // Feeders arrive one by one, and the newest has had no time to desert.
+                has_only_new_feeders =
+                    kept.all(|it| now < it.proven_at || it.heard_by.is_none_or(|(by, _)| by != node));
                 true
             }
             _ => false,
@@ -112,7 +128,7 @@ impl Service {
         match self.nodes.get(&node).and_then(|it| it.proven_at) {
             _ if !is_needed => None,
             None => Some(Lack::ServesNone),
-            Some(proven_at) => (now < proven_at).then_some(Lack::HasJustBegun),
+            Some(proven_at) => (now < proven_at || has_only_new_feeders).then_some(Lack::HasJustBegun),
         }
     }
 }
@@ -225,6 +241,21 @@ mod tests {
         assert_eq!([RELAY, Role::Relay.node(2)].map(|it| world.lack(it)), [Some(Lack::ServesNone), None]);
         world.now = world.now + RUNS_FOR;
         assert_eq!(world.lack(RELAY), None);
+    }
+
+    #[test]
+    fn a_feeder_that_has_just_arrived_does_not_vouch_for_a_deserted_gateway() {
+        let (mut world, gateway) = (World::new(&[[0, 1], [1, 0]]), Role::Gateway.node(0));
+        world.gateway_reports(0, 1, 50, &[]);
+        world.gateway_reports(1, 1, 50, &[]);
+        world.now = world.now + ACKS_ARE_MISSED;
+        world.place(&[[0, 1], [0, 1]]);
+        world.gateway_reports(1, 1, 0, &[(0, 25)]);
+        for lack in [Some(Lack::HasJustBegun), None] {
+            world.gateway_reports(0, 1, 50, &[]);
+            assert_eq!(world.lack(gateway), lack);
+            world.now = world.now + ACKS_ARE_MISSED;
+        }
     }
 
     #[test]
