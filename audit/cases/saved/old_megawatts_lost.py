@@ -47,7 +47,7 @@ def play(stage: Stage, rebuilds: bool) -> Wrong | None:
     for file in [*cluster.dir.glob("nodes/gateway-*/data/power-*"), *cluster.dir.glob("nodes/controller-*/data/*-*")]:
         file.unlink()
     for name in () if stage.control else cluster.nodes if rebuilds else cluster.named("aggregator"):
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=rebuilds)
     if rebuilds:
         cluster.cli("rebuild")
     cluster.start()

@@ -18,7 +18,7 @@ def read_only_disk_keeps_gateway_down(stage: Stage) -> Wrong | None:
     cluster.stop()
     if not stage.control:
         subprocess.run(["mount", "-o", "remount,ro", disk.path], check=True)
-    cluster.wipe("gateway:1")
+    cluster.wipe("gateway:1", unasked=True)
     cluster.start_nodes(*cluster.nodes)
     wait_for("an answer", lambda: cluster.status())
     are_back = within(15, lambda: not lacking(cluster, acked)[0])

@@ -56,7 +56,7 @@ def play(stage: Stage, restarts: bool) -> Wrong | None:
         return None
     heal()
     if stage.control:
-        cluster.wipe(owner)
+        cluster.wipe(owner, unasked=True)
     cluster.start_nodes(owner)
     cluster.wait_until_healthy()
     time.sleep(8)

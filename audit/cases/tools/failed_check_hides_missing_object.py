@@ -24,7 +24,7 @@ def failed_check_hides_missing_object(stage: Stage) -> Wrong | None:
     time.sleep(10)
     stop_all(cluster)
     for name in cluster.nodes:
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=True)
     key = store.named("readings-")[0]
     del store.objects[key]
     prepared = cluster.home("coordinator:0") / "data/form-cluster"

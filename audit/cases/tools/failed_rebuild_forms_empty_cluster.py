@@ -22,7 +22,7 @@ def failed_rebuild_forms_empty_cluster(stage: Stage) -> Wrong | None:
     cluster.stop()
     fleet.switch_off(devices)
     for name in cluster.nodes:
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=True)
     (data := cluster.home("coordinator:0") / "data").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", data], check=True)
     (data / "filler").write_bytes(bytes(shutil.disk_usage(data).free))

@@ -19,7 +19,7 @@ def rebuild_ends_loss_early(stage: Stage) -> Wrong | None:
     cluster.stop()
     fleet.switch_off(devices)
     for name in cluster.nodes:
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=True)
     cluster.cli("rebuild")
     cluster.start()
     fleet.switch_on(devices)

@@ -23,7 +23,7 @@ def rebuild_frees_undone_seat(stage: Stage) -> Wrong | None:
         fleet.collect(25)
     cluster.stop()
     for name in cluster.nodes:
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=True)
     cluster.cli("rebuild")
     cluster.start()
     fleet.switch_on(range(4))

@@ -22,7 +22,7 @@ def rebuild_passes_rotten_object(stage: Stage) -> Wrong | None:
     time.sleep(10)
     stop_all(cluster)
     for name in cluster.nodes:
-        cluster.wipe(name)
+        cluster.wipe(name, unasked=True)
     key = store.named("readings-")[0]
     if not stage.control:
         store.objects[key] = bytes(len(store.objects[key]))

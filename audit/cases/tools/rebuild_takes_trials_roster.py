@@ -38,7 +38,7 @@ def rebuild_takes_trials_roster(stage: Stage) -> Wrong | None:
         cluster.stop()
         fleet.switch_off([0, 1, device])
         for name in cluster.nodes:
-            cluster.wipe(name)
+            cluster.wipe(name, unasked=True)
         return times
 
     serve_and_lose_all_disks(TRIED, -80)

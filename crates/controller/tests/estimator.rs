@@ -500,7 +500,7 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
         }
     }
     // The share that goes off, and the longest wait while members rest and while none does.
-    for (off, most_ms) in [(0.7, [215, 65]), (0.75, [2100, 130])] {
+    for (off, most_ms) in [(0.6, [58, 55]), (0.7, [215, 65]), (0.75, [2100, 130])] {
         for seed in 4..8 {
             let worlds = World { off: (1490, off), ..World::new(seed, 25_000) }.resting_and_not(0);
             for ((world, _), most_ms) in worlds.into_iter().zip(most_ms) {

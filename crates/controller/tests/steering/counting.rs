@@ -10,7 +10,9 @@ use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::Class;
 
 use crate::limits::{assert_held, overloaded};
-use crate::model::{ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Moment, Outage, Region, USUAL, make};
+use crate::model::{
+    ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Moment, Outage, Region, TICK_S, Trace, USUAL, make,
+};
 
 pub const LIMIT_W: f64 = 1e6;
 
@@ -144,6 +146,12 @@ fn a_demand_that_changes_while_no_load_comes_is_followed() {
     }
 }
 
+/// Once the push has begun, the first feeder is under 90% of its limit for at most so long in all.
+fn assert_dip(trace: &Trace, most_s: f64) {
+    let low_s = trace.within(4.0..f64::MAX).filter(|it| it.loads[0] < 0.9).count() as f64 * TICK_S;
+    assert!(low_s <= most_s, "it dips for {low_s:.2} s");
+}
+
 #[test]
 fn devices_that_start_or_arrive_push_only_once_there_is_room_for_them() {
     for mishap in [Mishap::Off, Mishap::Elsewhere, Mishap::Offline, Mishap::Empty] {
@@ -151,7 +159,8 @@ fn devices_that_start_or_arrive_push_only_once_there_is_room_for_them() {
             let unheard = if is_heard { 0.0..0.0 } else { ALWAYS };
             let feeder = feeder(&[667, 333], &[(0, mishap, 0.0..start_s), (0, Mishap::Unheard, unheard)]);
             // The push starts again from the free room, so it dips. No earlier device is counted on to let go.
-            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.0, 0.98);
+            let (least, most_s) = if is_heard { (0.08, 0.8) } else { (0.02, 1.05) };
+            assert_dip(&assert_held(&pushed(feeder.clone()), 4.0..40.0, least, 0.98), most_s);
             for seconds in [4.0..20.0, 21.2..40.0] {
                 assert_held(&pushed(feeder.clone()), seconds, 0.9, 0.98);
             }
@@ -195,6 +204,16 @@ pub fn joined(running: Make, joining: u32, mishap: Option<(Mishap, f64)>) -> Reg
     let mut mishaps = vec![(0, Mishap::Off, 0.0..20.0)];
     mishaps.extend(mishap.map(|(it, from_s)| (1, it, from_s..99.0)));
     pushed(Feeder { mishaps, ..Feeder::of(&makes) })
+}
+
+#[test]
+fn their_dip_is_bounded_beside_heard_and_unheard_devices() {
+    let unheard = Some((Mishap::Unheard, 10.0));
+    for (joining, mishap, least, most_s) in
+        [(30, None, 0.65, 0.3), (667, None, 0.1, 0.8), (30, unheard, 0.6, 2.6), (667, unheard, 0.03, 3.0)]
+    {
+        assert_dip(&assert_held(&joined(BATTERIES, joining, mishap), 4.0..30.0, least, 0.98), most_s);
+    }
 }
 
 /// The manual assumes that devices state their delay.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::counting::{LIMIT_W, feeder, pushed, tight};
 use crate::limits::{assert_held, overloaded};
-use crate::model::{BATTERIES, Feeder, Mishap, Region};
+use crate::model::{BATTERIES, Feeder, Make, Mishap, Region};
 
 /// So many devices draw half of the limit, and are offline for a while. The others draw a quarter.
 fn with_offline(count: u32, seconds: Range<f64>) -> Region {
@@ -110,6 +110,27 @@ fn a_new_gateways_silent_devices_do_not_pass_for_those_that_it_has_yet_to_hear()
         let mut region = with_offline(count, 10.0..999.0);
         region.feeders[0].new_gateway_s = vec![30.0];
         assert_held(&region, 25.0..40.0, 0.93, 0.99);
+    }
+}
+
+#[test]
+fn relief_holds_while_a_new_gateway_has_yet_to_hear_a_few() {
+    let mut region = overloaded(&[50, 950].map(|count| Make { count, ..BATTERIES }), 1.4);
+    region.feeders[0].new_gateway_s = vec![20.0];
+    for unheard in [0.0..0.0, 20.0..23.0] {
+        region.feeders[0].mishaps = vec![(0, Mishap::Unheard, unheard)];
+        let (least, most) =
+            assert_held(&region, 15.0..30.0, 0.95, 0.99).span(19.0..30.0, |it| it.orders[0].into());
+        assert!(most - least <= 4.0, "relief is between {least} and {most}");
+    }
+}
+
+#[test]
+fn devices_that_go_offline_before_a_new_gateway_has_heard_them_keep_their_demand() {
+    for count in [70, 300] {
+        let mut region = with_offline(count, 20.0..999.0);
+        region.feeders[0].new_gateway_s = vec![20.0];
+        assert_held(&region, 15.0..40.0, 0.0, 0.99);
     }
 }
 

@@ -188,6 +188,20 @@ fn a_log_of_format_4_refuses_the_orders_that_0_5_did_and_no_others() {
 }
 
 #[test]
+fn no_restart_undoes_the_upgrade_though_a_gateway_stays_away() {
+    let (mut world, founding) = (two_upgraded(None), founding(3, 2, 3, 2));
+    let (gateway, absent) = (Role::Gateway.node(0), Role::Gateway.node(1));
+    world.boot(Role::Coordinator.node(2));
+    world.run(3000);
+    assert!(world.members[&gateway].is_upgraded());
+
+    founding.nodes.keys().for_each(|node| world.kill(*node));
+    founding.nodes.keys().filter(|it| **it != absent).for_each(|node| world.boot(*node));
+    world.run(8000);
+    assert!(world.members[&gateway].is_upgraded());
+}
+
+#[test]
 fn a_gateway_that_goes_back_after_the_upgrade_counts_as_down() {
     let (mut world, gateway) = (World::start(founding(3, 2, 3, 2)), Role::Gateway.node(0));
     for is_upgraded in [true, false, true] {
