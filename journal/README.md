@@ -178,6 +178,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Fault tests and judges that changed since 0.3.0](changed-tests.md)
 - [Where the documents disagreed](contradictions.md)
 - [Stories: enrolments, restores and wrong folders under one oracle](stories.md)
+- [The outside check of 0.6: power and answers](checks-of-0.6-power.md)
 
 ## Bugs
 

@@ -17,3 +17,6 @@ So a core serves about 5% fewer readings. The relays' 12 ns are outside the rele
 Windows came 1.7 to 2.1 s later at p99 in each pair, which is not traced.
 
 On the same build, `steady` and `pause` passed once each, at 60.6 and 59.3 ms. `heatwave` passed twice, at 63.8 and 72.5 ms, and was void once: safe, live and on time at 69.7, but its simulator was 5.1 ms late, against 5.
+
+`audit/roll` from 0.5.1 to 07e88043 passed on that processor, with 100,000 devices and the `cases` profile: 173 million readings, all acked, a loop p99 of 65.2 ms, and none of 565 orders refused.
+With its default of 400,000, the cluster of 0.5.1 didn't become steady in the one try, in which the host withheld 78 CPU-seconds.
