@@ -42,6 +42,10 @@ class Day(Room):
 
         wait_for(f"region {region} to give {kilowatts} kW", is_given)
 
+    def holder(self) -> str | None:
+        index = self.cluster.status()["regions"][0]["controller"]
+        return None if index is None else f"controller:{index}"
+
     def stream(self, master: Master, silence: threading.Event) -> None:
         master.point("setpoint_mw").command_mode = c104.CommandMode.DIRECT
         while not silence.wait(0.5):
@@ -69,7 +73,7 @@ class Day(Room):
         master.wait_for("schedule_missed", 0)
 
         # FFR fires, and the holder dies after the frequency is back, so its successor never acts on the dip itself.
-        holder = wait_for("the holder", lambda: f"controller:{self.cluster.status()['regions'][0]['controller']:d}")
+        holder = wait_for("the holder", self.holder)
         self.set_grid(49.4)
         wait_for("FFR", lambda: self.fleet.given_w() > 46_000)
         self.set_grid(50)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import c104
 
-from harness import Appliance, Deployment, Fleet, wait_for, within
+from harness import Appliance, Deployment, Fleet, wait_for
 
 from .master import Master
 
@@ -39,14 +39,9 @@ class Room(unittest.TestCase):
         self.addCleanup(process.kill)
         wait_for("the station", lambda: socket.create_connection(("127.0.0.1", PORT))).close()
 
-    def connect(
-        self, point_list: str | None = None, tls: c104.TransportSecurity | None = None, may_replace: bool = True
-    ) -> Master:
+    def connect(self, point_list: str | None = None, tls: c104.TransportSecurity | None = None) -> Master:
         master = Master(PORT, point_list or self.cluster.cli("iec104", "--points"), tls)
         self.addCleanup(master.client.stop)
+        master.start_link()
         master.wait_for("frequency_hz", 50, 0.001)
-        # Data proves that the station has started the link. 1 client of c104's in 30 then still takes itself for muted.
-        if may_replace and not within(10, lambda: master.link.state == c104.ConnectionState.OPEN):
-            return self.connect(point_list, tls, may_replace=False)
-        wait_for("the link", lambda: master.link.state == c104.ConnectionState.OPEN)
         return master

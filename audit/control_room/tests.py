@@ -10,7 +10,7 @@ import c104
 from harness import wait_for
 
 from .certificates import Identity
-from .master import Master
+from .master import CONFIRMED, TERMINATED, Master
 from .room import PORT, Room
 
 STARTDT_ACT, STARTDT_CON = bytes.fromhex("680407000000"), bytes.fromhex("68040b000000")
@@ -29,8 +29,8 @@ class Station(Room):
         master = self.connect()
         for name, value in {"power_mw": -0.01, "reserve_up_mw": 0.06, "coverage_percent": 100, "armed": 1}.items():
             master.wait_for(name, value, 3e-4, region=1)
-        self.assertTrue(master.link.interrogation(65535))
-        self.assertTrue(master.link.test(1))
+        self.assertEqual(master.interrogate(), [CONFIRMED, TERMINATED])
+        self.assertEqual(master.test_link(), [CONFIRMED])
 
         self.fleet.switch_off(range(5))
         master.wait_for("coverage_percent", 75)
