@@ -2,10 +2,6 @@
 
 Testers noted these, and had no time to show or rule them out. Few have been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
 
-## From the stories
-
-- An enrolment was refused because gateways were unheard, and took effect 0.5 s later: a retry with the same id had entered the log just behind the refusal, which is not remembered. Seen in stories 785 and 1392, whose operator retries every 200 ms. Not played through an aggregator.
-
 ## Control, at d131652 and 24fbadd
 
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.

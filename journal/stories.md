@@ -43,7 +43,7 @@ The first row's stories differ a little from the others': they had no mounts und
 | An old copy of a lost disk withdraws that disk's loss after a restore, and no aggregator has a count from after the copy | 4 of 500 | [Impossible to notice](no-count-falls.md#what-stays-impossible) with what is stored. The stories no longer play a copy of a lost disk |
 | After a second restore, `final` windows omit unacked readings that pages list, and lack the flag `late` | 446 | [Open](bugs/restore-hides-late-reading.md) |
 | A gateway acked readings on a new folder for 300 ms, and its former folder then passed for whole, since the catalogue had the new log as empty | 709 | Fixed: any log that follows an empty replacement counts as not whole |
-| An enrolment took effect after its refusal, through a retry that had crossed that refusal | 785 | A [lead](leads.md) |
+| An enrolment took effect after its refusal, through a retry that had crossed that refusal | 785 | [Fixed](bugs/refused-enrolment-acts.md) |
 | A feeder was made 12 s before a crash with an old snapshot, so no aggregator had a count of it | 468, by the look of its log | Impossible to notice, as above |
 
 Before the fix of seed 709, a sweep of seeds 0 to 999 had 5 failures: 446, 468, 709, 785, and 162, where a copy of a lost disk had survived under a mount point. It played 2,263 enrolments, 2,226 restores and 3,901 starts on a wrong folder.

@@ -46,6 +46,8 @@ pub struct Calls {
 pub struct Call<'a> {
     calls: &'a Calls,
     id: u64,
+    /// Tells this call from others with the same id. See [`Precondition::attempt`].
+    attempt: u64,
     is_urgent: bool,
     replies: broadcast::Receiver<Message>,
 }
@@ -93,7 +95,7 @@ impl Calls {
 
     fn open_unhurried(&self, id: u64) -> Call<'_> {
         let replies = self.waiting().entry(id).or_insert_with(|| broadcast::Sender::new(4)).subscribe();
-        Call { calls: self, id, is_urgent: false, replies }
+        Call { calls: self, id, attempt: rand::random(), is_urgent: false, replies }
     }
 
     /// The view's copies, without those of any gateway that doesn't answer now as the same boot with the same disk.
@@ -205,6 +207,8 @@ impl<const ROLE: usize> Caller<ROLE> {
                     sleep(ELECTION_PAUSE).await;
                     coordinators.next();
                 }
+                // The refusal is meant for another call with this id, and this call may still act.
+                Some(Err(Refusal::PutOff { attempt, .. })) if attempt != call.attempt => {}
                 Some(reply) => return Ok(reply),
                 None => _ = coordinators.next(),
             }
@@ -265,6 +269,7 @@ impl<const ROLE: usize> Caller<ROLE> {
             Request::Order(Order::EmergencyStop { stop: true }) => {
                 self.precedence.seen.map_or(0, |_| Precondition::SEEN_BY_SENDER)
             }
+            Request::Order(Order::Enrol { .. }) => call.attempt,
             _ => view.held(None).map(|it| it.stamp).max().unwrap_or(0),
         };
         let given = self.precedence.date(view.time_at(self.api.node.now())).map(Date::packed);

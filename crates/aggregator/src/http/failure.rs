@@ -82,7 +82,9 @@ impl From<Refusal> for Failure {
             Refusal::Superseded { .. } | Refusal::Overtaken | Refusal::Outdated | Refusal::Changed => {
                 StatusCode::PRECONDITION_FAILED
             }
-            Refusal::Unavailable | Refusal::Unheard(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::Unavailable | Refusal::Unheard(_) | Refusal::PutOff { .. } => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         };
         let failure = Self::new(status, &refusal);
         let Refusal::Superseded { map_version } = refusal else { return failure };

@@ -80,8 +80,11 @@ impl Waiting {
             }
             (Some(outcome), _) => Some((Spread::default(), outcome.clone())),
             (None, Some((order, who, precondition))) => {
-                let why = unlogged_refusal(state, order, who, precondition)
-                    .or(put_off.map(|it| it.refusal.clone()));
+                let put_off = match state.format >= Format::V6 {
+                    true => state.refusal_of_attempt(id, precondition),
+                    false => put_off.map(|it| it.refusal.clone()),
+                };
+                let why = unlogged_refusal(state, order, who, precondition).or(put_off);
                 why.map(|why| (Spread::default(), Err(why)))
             }
             (None, None) => None,

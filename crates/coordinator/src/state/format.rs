@@ -1,6 +1,6 @@
 //! The formats of the log, and the state as a snapshot has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::Changes;
 use super::dates::Dates;
+use super::enrolment::RefusedAttempt;
 use super::{Folders, Outcomes, Recovery, State};
 use crate::legacy::seatings::{Seams, Seatings};
 
@@ -73,6 +74,9 @@ pub struct Additions {
     /// Only in a snapshot. At other times the map's settings have them.
     #[serde(skip_serializing_if = "Option::is_none")]
     safeguards: Option<Safeguards>,
+    /// The latest attempts at enrolments that were put off, oldest first. Since format 6.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub(super) refused_attempts: Arc<VecDeque<RefusedAttempt>>,
 }
 
 impl State {

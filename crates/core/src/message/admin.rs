@@ -109,7 +109,7 @@ pub struct Precondition {
     #[serde(default)]
     pub given: Option<ClusterTime>,
     /// The stamp of the latest stop that devices were seen to hold, or 0. A resume or an arming outranks it.
-    /// A stop has no use for that, and may have [`Self::SEEN_BY_SENDER`].
+    /// A stop has no use for that, and may have [`Self::SEEN_BY_SENDER`]. An enrolment has its [`Self::attempt`] here.
     #[serde(default)]
     pub held: u64,
 }
@@ -137,6 +137,12 @@ impl Date {
 impl Precondition {
     /// Its sender has named `seen`, so no coordinator may renew that.
     pub const SEEN_BY_SENDER: u64 = 1;
+
+    /// The number of a client's call for an enrolment. The copies that an aggregator sends to one coordinator after
+    /// another share the number. A client that calls again under the same id gets a new number.
+    pub fn attempt(&self) -> u64 {
+        self.held
+    }
 
     /// The order is void unless this shows it to follow the last on its subject.
     pub fn date(&self) -> Option<Date> {
@@ -451,6 +457,10 @@ pub enum Refusal {
     /// The answer to a [`Request::Confirm`] whose preview is out of date.
     #[error("another order has come since this one was previewed, so nothing was changed; look again")]
     Changed,
+    /// Nodes that an enrolment needs don't answer. No copy of this [attempt](Precondition::attempt) will act, but a new
+    /// attempt under the same id may. Since format 6.
+    #[error("{why}")]
+    PutOff { attempt: u64, why: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use nordlicht_core::catalogue::Miscount;
-use nordlicht_core::message::admin::{Refusal, Reply};
+use nordlicht_core::message::admin::{Precondition, Refusal, Reply};
 use nordlicht_core::message::roster::LEAD_WINDOWS;
 use nordlicht_core::roster::{Roll, SeatSet};
 use nordlicht_core::settings::RegionSettings;
@@ -23,11 +23,13 @@ use serde::{Deserialize, Serialize};
 use self::draft::{Draft, draft};
 pub use self::uploads::Uploads;
 use self::uploads::{Part, gone};
-use super::{Cluster, Format, Signed, State};
+use super::{Cluster, Format, Signed, State, push_bounded};
 use crate::placement;
 
 /// More orders are ignored, and their senders repeat them.
 const MAX_QUEUED: usize = 64;
+/// A copy of a request is proposed for at most 5 s after it was sent, and far fewer enrolments are put off in that time.
+const REFUSED_ATTEMPTS_KEPT: usize = 1024;
 /// Nodes should have the new roster before it counts. A large one takes longer to fetch.
 const LEAD_MS_PER_MILLION: u64 = 250;
 /// Format 1 counted the roster's runs as well as the rows.
@@ -49,8 +51,16 @@ pub struct PutOff {
     pub id: u64,
     /// That of the entry.
     pub version: u64,
-    /// For those who waited for it then.
+    /// For those who waited for it then, before format 6.
     pub refusal: Refusal,
+}
+
+/// An [attempt](Precondition::attempt) at an enrolment that was put off. Copies of its request may still be on their way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusedAttempt {
+    id: u64,
+    attempt: u64,
+    why: String,
 }
 
 impl State {
@@ -73,6 +83,14 @@ impl State {
         self.put_off.as_ref().map(|it| it.version)
     }
 
+    /// The refusal of this attempt at an enrolment, if the attempt was put off in format 6 or later.
+    pub fn refusal_of_attempt(&self, id: u64, precondition: &Precondition) -> Option<Refusal> {
+        let attempt = precondition.attempt();
+        let refused =
+            self.additions.refused_attempts.iter().find(|it| (it.id, it.attempt) == (id, attempt))?;
+        Some(Refusal::PutOff { attempt, why: refused.why.clone() })
+    }
+
     pub fn is_queued(&self, id: u64) -> bool {
         self.enrolments.iter().any(|it| it.signed.id == id)
     }
@@ -92,6 +110,7 @@ impl State {
 
     pub(super) fn queue_enrolment(&mut self, signed: Signed, upload: u64, parts: u32) {
         if !self.is_queued(signed.id)
+            && self.refusal_of_attempt(signed.id, &signed.precondition).is_none()
             && self.recovery().is_none()
             && self.enrolments.len() < MAX_QUEUED
             && !self.supersedes(&signed.order, signed.precondition.seen)
@@ -134,10 +153,13 @@ impl State {
     }
 
     fn put_off_for(&mut self, version: u64, id: u64, (role, nodes): (Role, &[u16]), why: &str) {
-        if self.enrolments.pop_front_if(|it| it.signed.id == id).is_some() {
-            let names = Vec::from_iter(nodes.iter().map(|it| role.node(*it).to_string())).join(", ");
-            let refusal = Refusal::Unheard(format!("{names} don't answer, and {why}"));
-            self.put_off = Some(PutOff { id, version, refusal });
+        let Some(queued) = self.enrolments.pop_front_if(|it| it.signed.id == id) else { return };
+        let names = Vec::from_iter(nodes.iter().map(|it| role.node(*it).to_string())).join(", ");
+        let why = format!("{names} don't answer, and {why}");
+        self.put_off = Some(PutOff { id, version, refusal: Refusal::Unheard(why.clone()) });
+        if self.format >= Format::V6 {
+            let refused = RefusedAttempt { id, attempt: queued.signed.precondition.attempt(), why };
+            push_bounded(&mut self.additions.refused_attempts, refused, REFUSED_ATTEMPTS_KEPT);
         }
     }
 
