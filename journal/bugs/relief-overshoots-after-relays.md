@@ -4,9 +4,16 @@
 
 **Showed:** a feeder was relieved from -200% of its limit. Both relays were killed for 1 s, and the devices reverted. As commands came back, the feeder drew 120% of its limit for 0.13 s. Nothing says whether 0.5.1 can do the same.
 
-**Likely cause, by reading:** `Feeder::relief` stops at the other limit for the devices that the newest load doesn't refute. A late load still shows most devices without a command after the region's outage has stopped excusing that.
+**A guess, by reading:** `Feeder::relief` stops at the other limit for the devices that the newest load doesn't refute. A late load still shows most devices without a command after the region's outage has stopped excusing that.
 So relief is sized for the few, and all of them obey.
 
-**To try:** bound relief by `may_obey`, which counts a device out only once its refusal has lasted. That would slow the relief of a feeder whose devices really refuse, by up to 1.6 s.
+**Tried in the steering model,** on a feeder at 200%:
+
+| Trial | Result |
+|---|---|
+| 50 to 85% of the devices get no commands for 2.5 to 10 s, and then get them again | No overshoot in 15 runs. The order rises up to sixfold, and the load never falls below 96%. So deafness alone is not the cause, and the relays' restart matters |
+| Stop relief at the other limit for all counted devices | Two tests fail: a few devices that could hold the feeder leave it at 109%. Not kept |
+
+**To try:** the model's restarts of both relays, with loads that come late. And a bound by `may_obey`, which counts a device out only once its refusal has lasted.
 
 **Test:** none.
