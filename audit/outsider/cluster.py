@@ -213,6 +213,12 @@ class Cluster:
             shutil.copytree(self.home(node) / "backup", self.home(node) / "data")
         self.note(f"{'old' if old else 'empty'} disk for {node}")
 
+    def use_disk(self, node: str) -> None:
+        """Gives up the node's former data folder, as docs/operate/nodes.md says."""
+        (data := self.home(node) / "data").mkdir(exist_ok=True)
+        (data / "use-this-disk").touch()
+        self.note(f"{node} is told to use its present disk")
+
     def cut(self, nodes: Iterable[str], others: Iterable[str], way: str = "both") -> Callable[[], None]:
         """Drops every packet between two groups, or only those `in` to the first or `out` of it. Returns the undo."""
         nodes, others = list(nodes), [node for node in others if node not in nodes]

@@ -103,6 +103,7 @@ def sites(o: Operator) -> None:
 
 def away(o: Operator) -> None:
     o.play(calm, *(given(holder_away, disk=disk) for disk in ("same", "lost its last 6 s", "empty", "old")))
+    o.play(given(holder_away, disk="empty", waits=True))
 
 
 def controllers(o: Operator) -> None:

@@ -12,7 +12,7 @@ def blackout(o: Operator, devices: bool = False, leap_s: int = 0) -> None:
         pass
 
 
-def holder_away(o: Operator, disk: str, leap_s: int = 0) -> None:
+def holder_away(o: Operator, disk: str, leap_s: int = 0, waits: bool = False) -> None:
     """After a power cut of all, one holder of a feeder has a bad disk, and the other stays away"""
     if leap_s:
         o.align(4400)  # So the power is cut early in a span.
@@ -27,6 +27,8 @@ def holder_away(o: Operator, disk: str, leap_s: int = 0) -> None:
             o.c.tear(damaged, lengths)
         elif disk in ("old", "empty"):
             o.c.replace_disk(damaged, old=disk == "old")
+            if not waits:  # Without the operator's file, the gateway gets no work until its partner is back.
+                o.c.use_disk(damaged)
     for _ in range(6 if leap_s else 2):
         time.sleep(4)
         o.sweep(10, feeder, end)
