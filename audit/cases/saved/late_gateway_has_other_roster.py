@@ -61,6 +61,8 @@ def with_one_disk(stage: Stage) -> tuple[Deployment, Fleet, bytes, Acked, str]:
     cluster, fleet = stage.started([4], sites={"gateway": (0, 1, 2)})
     backup = back_up(cluster)
     acked, survivor = run_first(cluster, fleet), pair(cluster)[0]
+    # Aggregators save a window within 12 s. An export then knows what it lacks, and asks every gateway that runs.
+    fleet.collect(65)
     cluster.stop()
     for name in [] if stage.control else set(cluster.named("gateway")) - {survivor}:
         cluster.wipe(name)

@@ -57,6 +57,11 @@ impl SavedRoster {
         self.standing == Standing::Fits
     }
 
+    /// Whether the log's seats may name other devices than the cluster's roster does.
+    pub fn may_be_foreign(&self) -> bool {
+        matches!(self.standing, Standing::Unknown | Standing::Foreign)
+    }
+
     /// Whether this version of the cluster's roster is on the disk.
     pub fn has_saved(&self, version: u64) -> bool {
         self.is_of == Some(version)

@@ -95,8 +95,9 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.restored_to.map(|time| {
         format!(
             "RESTORED FROM A BACKUP that ends at {}. Later orders and changes of nodes are undone, and revocations \
-             of tokens may be. Repeat them before you resume. If nobody has restored it, the \
-             coordinators' logs may have gone back to that time.",
+             of tokens may be. Repeat them before you resume. Enrolments are kept only if a surviving gateway or \
+             the archive has them. If nobody has restored it, the coordinators' logs may have gone back to \
+             that time.",
             nordlicht_api::moment::text(time)
         )
     }));
@@ -113,7 +114,7 @@ pub fn render(status: &Status) -> String {
         );
     }
     lines.extend(status.foreign_rosters.iter().map(|gateway| {
-        format!("{gateway} HAS ENROLMENTS THAT THE CLUSTER LACKS, and serves nothing. Start it on an empty folder, or remove it.")
+        format!("{gateway} HAS ENROLMENTS THAT THE CLUSTER LACKS, and serves nothing. Set its folder aside, which may have the last copy of readings, and start it on an empty one.")
     }));
     if status.settings_stale {
         lines.push(

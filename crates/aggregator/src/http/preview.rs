@@ -98,7 +98,7 @@ fn of_released_feeders(after: &Settings, view: &View, heard: &Heard) -> Option<S
 fn of_restore(before: &Settings, after: &Settings) -> Option<String> {
     let ends = date(before.restored_to.filter(|_| after.restored_to.is_none())?.ms());
     Some(format!(
-        "RESTORED FROM A BACKUP that ends at {ends} UTC. Later orders, enrolments, revocations and changes of nodes \
-         are undone. Repeat them before you resume."
+        "RESTORED FROM A BACKUP that ends at {ends} UTC. Later orders and changes of nodes are undone. Repeat them \
+         before you resume. Enrolments are kept only if a surviving gateway or the archive has them."
     ))
 }

@@ -3,7 +3,7 @@
 //! A reading is acked only by two gateways that have saved its roster. So once all gateways but one have offered theirs,
 //! the newest offer has every acked reading's seat. Every coordinator hears the offers, and only the leader acts on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{Finding, SPAN_WINDOWS};
@@ -160,8 +160,27 @@ impl Offers {
         self.may_lack_newest(cluster).then(|| Progress::Awaits(what.to_owned()))
     }
 
-    /// Gateways whose logs end with the backup may have been put back from snapshots of that time.
-    fn age_of_disks(&self, Cluster { catalogue, .. }: &Cluster) -> Finding {
+    /// Whether a gateway has readings but no roster, as release 0.5 leaves its folder, and a possible partner has offered
+    /// none either. The two may have acked readings on seats that every offer lacks.
+    fn may_have_readings_without_roster(&self, Cluster { catalogue, .. }: &Cluster) -> bool {
+        let is_bare = |holding: &Holding| holding.roster.is_none() && holding.readings_until > ClusterTime(0);
+        let bare = BTreeSet::from_iter(self.gateways.iter().filter(|it| is_bare(it.1)).map(|it| it.0.index));
+        let mut unshown = catalogue.unshown_logs(&(Window(0)..Window::NEVER));
+        bare.len() > 1 || bare.len() == 1 && unshown.any(|gateway| !bare.contains(&gateway))
+    }
+
+    /// What the recovery finds if an offer replaces the backup's roster.
+    fn finding_if_replaced(&self, cluster: &Cluster) -> Finding {
+        if self.may_have_readings_without_roster(cluster) { Finding::NoRoster } else { Finding::Whole }
+    }
+
+    /// What it finds if the backup's roster stays. Gateways whose logs end with the backup may have been put back from
+    /// snapshots of that time.
+    fn finding_if_kept(&self, cluster: &Cluster) -> Finding {
+        if self.may_have_readings_without_roster(cluster) {
+            return Finding::NoRoster;
+        }
+        let catalogue = &cluster.catalogue;
         let later = catalogue.undone().last().map(|undone| undone.start.plus(SPAN_WINDOWS));
         let has_outlived = self.gateways.values().any(|it| Some(it.readings_until.window()) > later);
         if has_outlived { Finding::Whole } else { Finding::MayHaveGoneBack }
@@ -185,7 +204,7 @@ impl Offers {
             return Progress::Keeping(if all.is_empty() {
                 Finding::NoRoster
             } else {
-                self.age_of_disks(cluster)
+                self.finding_if_kept(cluster)
             });
         };
         let witnesses = Vec::from_iter(all.iter().filter(|(_, it)| it.print == newest.print).map(|it| it.0));
@@ -197,7 +216,7 @@ impl Offers {
             return Progress::OneWitness(gateway);
         }
         if size(newest) == own {
-            return Progress::Keeping(self.age_of_disks(cluster));
+            return Progress::Keeping(self.finding_if_kept(cluster));
         }
         let is_down =
             |node: &NodeId| cluster.map.nodes.get(node).is_none_or(|it| it.state == NodeState::Down);
@@ -248,8 +267,10 @@ impl<B: Background> Coordinator<B> {
                     (self.recovery_progress(), self.time(now))
                     && (source, offer.print) == (from, rolls.print)
                     && self.leader == Some(self.me.index)
+                    && let Some(finding) = self.cluster().map(|it| self.offers.finding_if_replaced(it))
                 {
-                    let (first, action) = (rolls.first as u64, RecoveryAction::Stage { from, offer, rolls });
+                    let first = rolls.first as u64;
+                    let action = RecoveryAction::Stage { from, offer, rolls, finding };
                     self.insist(
                         now,
                         first,

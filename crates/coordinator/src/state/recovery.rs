@@ -44,8 +44,8 @@ pub struct RecoveryStep {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryAction {
-    /// A part of the roster that a gateway has offered, or an aggregator for the archive.
-    Stage { from: NodeId, offer: Summary, rolls: Rolls },
+    /// A part of the roster that a gateway has offered, or an aggregator for the archive. The last part's `finding` counts.
+    Stage { from: NodeId, offer: Summary, rolls: Rolls, finding: Finding },
     /// The backup's roster stays.
     Keep(Finding),
 }
@@ -87,11 +87,11 @@ impl State {
     pub(super) fn recover(&mut self, version: u64, RecoveryStep { basis, at, action }: &RecoveryStep) {
         let backup = self.cluster.as_ref().map(|it| it.roster.clone()).filter(|it| it.version == *basis);
         let (Some(recovery), Some(backup)) = (&mut self.additions.recovery, backup) else { return };
-        let (from, offer, part) = match action {
+        let (from, offer, part, finding) = match action {
             RecoveryAction::Keep(finding) => {
                 return self.end_recovery(version, *at, Roster::clone(&backup), *finding);
             }
-            RecoveryAction::Stage { from, offer, rolls } => (*from, offer, rolls),
+            RecoveryAction::Stage { from, offer, rolls, finding } => (*from, offer, rolls, *finding),
         };
         let key = (from, offer.print);
         if part.first != recovery.staged_of(key) || recovery.unfit.contains(&key) {
@@ -122,7 +122,7 @@ impl State {
             return;
         }
         let (order, note) = (Order::Enrol { upload: 0, parts: 0 }, note(&backup, &roster, from));
-        self.end_recovery(version, *at, roster, Finding::Whole);
+        self.end_recovery(version, *at, roster, finding);
         self.enter(AuditEntry { number: 0, at: *at, token: 0, who: WHO.to_owned(), order, version, note });
     }
 

@@ -108,7 +108,7 @@ pub fn is_stop(entry: &AuditEntry) -> bool {
 /// That of its stop.
 pub fn note(at: ClusterTime, restored_to: ClusterTime, format: Format) -> String {
     let undone = if format >= Format::V6 {
-        "orders are undone, but no enrolment"
+        "orders are undone, and enrolments that neither a gateway nor the archive still has"
     } else {
         "orders, enrolments and revocations are undone"
     };

@@ -89,7 +89,7 @@ impl Disk {
     pub fn offer(&self, roster: &Roster, readings_until: ClusterTime) -> Option<RecoveryMessage> {
         let holding = Holding {
             roster: self.roster.as_ref().map(|it| it.summary()),
-            readings_until,
+            readings_until: if self.had_log { readings_until } else { ClusterTime(0) },
             disk_counts: true,
         };
         (self.told != Some(roster.version))

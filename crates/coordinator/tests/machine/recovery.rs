@@ -210,6 +210,24 @@ fn without_any_roster_the_undone_time_stays_in_doubt_and_enrolments_need_force_u
 }
 
 #[test]
+fn no_offer_vouches_for_the_readings_of_a_pair_that_has_saved_no_roster() {
+    // The gateways whose folders have readings and no roster, those that are away, and whether a doubt stays.
+    let cases: [(&[u16], &[u16], bool); 3] = [(&[0, 1], &[], true), (&[0], &[1], true), (&[0], &[], false)];
+    for ((bare, away, stays), is_changed) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = world(4, Limits::default());
+        let backup = if is_changed { changed_after_backup(&mut world).0 } else { Backup::of(&mut world) };
+        world.run(20_000);
+        world.saved_until = world.now;
+        let roster = world.roster().clone();
+        bare.iter().for_each(|index| world.disks.get_mut(index).unwrap().roster = None);
+        backup.restore(&mut world, &Vec::from_iter(away.iter().copied().map(gateway)));
+        assert!(world.state.recovery().is_none() && world.roster().feeders() == roster.feeders());
+        assert_eq!(catalogue(&world).doubts_roster(&backup.after()), stays, "{bare:?}, {away:?}");
+        assert_eq!(reply_to_enrolment(&mut world, false).is_err(), stays, "{bare:?}, {away:?}");
+    }
+}
+
+#[test]
 fn only_logs_that_go_beyond_the_backup_lift_the_marks_before_the_resume() {
     for has_outlived in [true, false] {
         let mut world = world(3, Limits::default());

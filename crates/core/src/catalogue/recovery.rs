@@ -23,7 +23,7 @@ pub enum Finding {
     Whole,
     /// The gateways' disks may have gone back with the coordinators'. That time is in doubt until the operator resumes.
     MayHaveGoneBack,
-    /// No disk had a roster, so that time is in doubt for good.
+    /// No disk had a roster, or stored readings may be of a later one than any disk had. So that time is in doubt for good.
     NoRoster,
 }
 

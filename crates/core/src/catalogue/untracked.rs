@@ -363,10 +363,16 @@ impl Catalogue {
 
     /// Whether two gateways that may have sealed and archived `windows` together have not shown their logs since the restore.
     pub fn lacks_a_pair(&self, windows: &Range<Window>) -> bool {
+        self.unshown_logs(windows).count() > 1
+    }
+
+    /// The gateways that may have saved `windows` in a log that is lost, or has not been shown since the restore.
+    pub fn unshown_logs(&self, windows: &Range<Window>) -> impl Iterator<Item = u16> {
         let Untracked { lost, unchecked, .. } = &self.untracked;
-        self.untracked_logs(windows).filter(|it| unchecked.contains(it) && !lost.contains_key(it)).count()
-            + lost.values().filter(|(gone, _)| overlap(gone, windows)).count()
-            > 1
+        let unheard =
+            self.untracked_logs(windows).filter(|it| unchecked.contains(it) && !lost.contains_key(it));
+        unheard
+            .chain(lost.iter().filter(|(_, (gone, _))| overlap(gone, windows)).map(|(gateway, _)| *gateway))
     }
 
     /// When the last backup was taken, some files from here on were yet to come, although it may list others.

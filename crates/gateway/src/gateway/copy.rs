@@ -185,6 +185,12 @@ impl Gateway {
     pub(super) fn on_query(&mut self, now: Mono, from: NodeId, message: QueryMessage, out: &mut Outbox) {
         match message {
             QueryMessage::Held { id, blocks } => drop(self.held.insert(from, (id, blocks))),
+            // An export that lacks readings asks every gateway that runs. No reader counts on this disk, since the catalogue
+            // has not checked it.
+            QueryMessage::Blocks { id, .. } if self.saved_roster.may_be_foreign() => {
+                let empty = QueryMessage::Page { id, blocks: Vec::new(), origins: Vec::new(), next: None };
+                out.send(from, Message::Query(empty));
+            }
             QueryMessage::Blocks { id, feeders, windows, cursor, seat } => {
                 let damaged = self.files.stamp.damaged;
                 self.reads.push(match self.held.remove(&from).filter(|it| it.0 == id) {

@@ -5,7 +5,6 @@ use nordlicht_core::{Mono, NodeId, Outbox, Role};
 
 use super::Gateway;
 use crate::disk::Read;
-use crate::saved_roster::Standing;
 
 impl Gateway {
     pub(super) fn on_sealed_message(
@@ -16,7 +15,7 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         // The catalogue must not count a disk whose seats may be those of another roster.
-        if matches!(self.saved_roster.standing, Standing::Unknown | Standing::Foreign) {
+        if self.saved_roster.may_be_foreign() {
             return;
         }
         match (from.role, message, self.member.time(now)) {
