@@ -33,6 +33,13 @@ Both are on the safe side, stated in the manual, and bounded by tests.
 | `relief_holds_while_a_new_gateway_…`, `devices_that_go_offline_before_a_new_gateway_…` | Deleted with the code that they called | Played in the closed loop |
 | That no restart undoes the upgrade | Dropped, and in no list | `no_restart_undoes_the_upgrade_…` |
 
+## The last changes
+
+- `audit/outsider` keeps its checks. Its plan `away` now plays an empty disk both with the operator's file and without.
+- `late-gateway-has-other-roster` crashes 13 s later, which makes it meet its bug each time. It is stricter.
+- The control room's client now checks the answers' causes and is never replaced. It is stricter.
+- An enrolment that was put off must still act under its id, and a mere copy of it must not.
+
 ## In no list, and harmless
 
 - `steering/oversized.rs` judges 4 s after the first claims, not at once.
