@@ -61,6 +61,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The archive](archive.md)
 - [One committed folder for each node](committed-folders.md)
 - [No count falls silently](no-count-falls.md)
+- [A folder that went back, with no witness](unwitnessed-setback.md)
 
 ## Windows and the API
 

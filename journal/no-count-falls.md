@@ -46,7 +46,7 @@ A window never becomes `final` with fewer readings than were published for it. I
 ## What stays impossible
 
 If the aggregators have saved no count of a feeder from after the snapshot, nothing is left that knows. That is so if their disks go back too, or if the snapshot is from the last 12 s before a crash.
-Such a snapshot also withdraws a loss that was named for its disk, if it is newer than the backup.
+Such a snapshot also withdraws a loss that was named for its disk, if it is newer than the backup. See [the proof](unwitnessed-setback.md).
 
 ## The flag `late`
 

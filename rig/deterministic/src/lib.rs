@@ -37,7 +37,8 @@ pub use recovery::Recovery;
 pub use story::{Act, Restore, Story, Wrong};
 pub use twin::TwinPlan;
 pub use world::{
-    StoryTally, first_unmarked_backlog, longest_unshown, newest_windows, play_story, stale_times,
+    StoryAnswers, StoryTally, answers_after, first_unmarked_backlog, longest_unshown, newest_windows,
+    play_story, stale_times,
 };
 
 /// Microseconds of true time since the run began.

@@ -2,7 +2,9 @@
 //! and wrong folders.
 
 use nordlicht_core::Role;
-use nordlicht_deterministic::{Act, Restore, Story, StoryTally, Wrong, play_story};
+use nordlicht_deterministic::{
+    Act, Restore, Story, StoryAnswers, StoryTally, Wrong, answers_after, play_story,
+};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
@@ -42,4 +44,53 @@ fn a_gateway_that_is_back_on_the_backups_folder_does_not_pass_for_whole() {
     };
     let tallies = play_all([(0, Wrong::Bare), (1, Wrong::OldCopy)].into_par_iter().map(story));
     assert!(tallies.iter().all(|it| it.lost > 0), "{tallies:?}");
+}
+
+/// Story 446 with other delays, by which a log that ends in unacked readings returns after their time became final.
+#[test]
+fn a_restore_neither_hides_the_readings_of_a_returning_log_nor_changes_a_final_window() {
+    play_all([0, 5, 6, 7].into_par_iter().map(|seed| (Story::draw(446), seed)));
+}
+
+/// Gateway 0's folder is the same in each world, and all else that knew of later readings is gone. So the answers are the
+/// same, though only the first world has lost nothing. `journal/unwitnessed-setback.md` has the proof.
+#[test]
+fn a_folder_that_went_back_without_a_witness_answers_like_a_sound_one_and_any_count_exposes_it() {
+    let gateway = Role::Gateway.node(0);
+    let restore = |rolls_back| Act::Restore(Restore { backup: 0, dies: None, rolls_back, is_long: true });
+    let (works, saves_counts) = (Act::Run(4 * SECOND), Act::Run(15 * SECOND));
+    let sound = vec![restore(None)];
+    let snapshot = vec![works, restore(Some(0))];
+    let other_folder = vec![Act::Misplace(gateway, Wrong::Bare), saves_counts, restore(None), Act::Mount];
+    let play = |(world, keeps_counts): (&Vec<Act>, bool)| {
+        let mut acts = vec![Act::BackUp, works, Act::CopyFolders];
+        acts.extend(world.iter().copied().chain([Act::LoseDisk(Role::Gateway.node(1))]));
+        acts.extend(
+            (0..2).filter(|_| !keeps_counts).map(|index| Act::LoseDisk(Role::Aggregator.node(index))),
+        );
+        answers_after(&Story { gateways: 2, acts }, 0).unwrap()
+    };
+    let [blind, witnessed] = [false, true].map(|keeps_counts| {
+        let worlds = [&sound, &snapshot, &other_folder].into_par_iter();
+        worlds.map(|world| play((world, keeps_counts))).collect::<Vec<_>>()
+    });
+
+    let before_outage = |answers: &StoryAnswers| {
+        let first_ms = answers.exported.iter().map(|(_, time_ms)| *time_ms).min().unwrap();
+        Vec::from_iter(answers.exported.iter().copied().filter(|(_, time_ms)| *time_ms < first_ms + 300_000))
+    };
+    for answers in [&blind[0], &witnessed[0]] {
+        assert_eq!((&answers.verdict, answers.named_losses), (&Ok(0), 0), "a sound disk needs no mark");
+    }
+    for answers in &blind[1..] {
+        assert!(
+            answers.verdict.as_ref().is_err_and(|it| it.starts_with("silent loss")),
+            "{:?}",
+            answers.verdict
+        );
+        assert_eq!((before_outage(answers), answers.named_losses), (before_outage(&blind[0]), 0));
+    }
+    for answers in &witnessed[1..] {
+        assert!(answers.verdict.as_ref().is_ok_and(|lost| *lost > 0), "{:?}", answers.verdict);
+    }
 }

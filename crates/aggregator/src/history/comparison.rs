@@ -1,11 +1,13 @@
-//! Tells the coordinators where a region's sealed files lack readings that were published, so that they name a loss.
+//! Tells the coordinators where a region's sealed files lack readings that were published, so that they name a loss,
+//! and where the files have readings that final windows lack, so that those windows are flagged `late`.
 //!
-//! None of this is stored. A row whose count has fallen short is not final, so the next life counts it again.
+//! None of this is stored. A row whose count has fallen short is not final, so the next life counts it again. So it does
+//! with a row that has a surplus, whose time stays uncompared until the flag is set.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::catalogue::Comparison;
+use nordlicht_core::catalogue::{Comparison, Surplus};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::ranges::merged;
 use nordlicht_core::{Message, Mono, Outbox, Role};
@@ -19,15 +21,16 @@ const TELL_EVERY: Duration = Duration::from_secs(1);
 /// So many ranges go into one message, and so into one entry of the coordinators' log.
 const TOLD_AT_ONCE: usize = 2000;
 
-/// The shortfalls that no loss names yet.
+/// The differences between files and windows that the catalogue doesn't know yet.
 #[derive(Default)]
-pub struct Shortfalls {
-    /// By place, as [`merged`] makes them.
+pub struct Differences {
+    /// The shortfalls that no loss names: by place, as [`merged`] makes them.
     unnamed: BTreeMap<usize, Vec<(Window, Window)>>,
+    unflagged: BTreeSet<Surplus>,
     next_telling: Mono,
 }
 
-impl Shortfalls {
+impl Differences {
     pub fn note(&mut self, shortfalls: Vec<Shortfall>) {
         for (place, windows) in shortfalls {
             let known = self.unnamed.entry(place).or_default();
@@ -55,6 +58,25 @@ impl Shortfalls {
         }
     }
 
+    /// Notes the feeders of which a `count` has more readings than the stored final rows, which never change. Such rows
+    /// of the count are cleared unless they are final, since a merge would take them for published ones.
+    pub fn take_surpluses(&mut self, count: &mut Chunk, files: &RegionFiles, assignment: &Assignment) {
+        if assignment.copies.catalogue().is_none_or(|it| it.uncompared().is_none()) {
+            return;
+        }
+        let Ok(Some(stored)) = files.load(count.key) else { return };
+        let feeders = assignment.layout.feeders(files.region);
+        let rows = count.key.row_starts().zip(count.rows.iter_mut().zip(&stored.rows));
+        for (window, ((grade, row), (_, published))) in rows.filter(|(_, (_, it))| it.0 == Grade::Final) {
+            let outgrown = published.short_of(row);
+            let own = outgrown.iter().filter_map(|place| feeders.get(*place));
+            self.unflagged.extend(own.map(|feeder| (*feeder, window)));
+            if !outgrown.is_empty() && *grade != Grade::Final {
+                (*grade, *row) = (Grade::Missing, Default::default());
+            }
+        }
+    }
+
     /// Call it only while every count has been merged into the stored chunks.
     pub fn tell(
         &mut self,
@@ -77,11 +99,14 @@ impl Shortfalls {
             .iter()
             .flat_map(|(place, ranges)| ranges.iter().map(|&(from, until)| (feeders[*place], from..until)));
         let shortfalls = Vec::from_iter(all.take(TOLD_AT_ONCE));
-        if shortfalls.is_empty() && catalogue.uncompared().is_none() {
+        self.unflagged.retain(|surplus| catalogue.is_unflagged(*surplus));
+        let surpluses = Vec::from_iter(self.unflagged.iter().copied().take(TOLD_AT_ONCE));
+        let mut comparison = Comparison { region, shortfalls, surpluses, compared: None };
+        if !comparison.has_findings() && catalogue.uncompared().is_none() {
             return;
         }
         self.next_telling = now + TELL_EVERY;
-        if let Some((feeder, windows)) = shortfalls.first() {
+        if let Some((feeder, windows)) = comparison.shortfalls.first() {
             let from = windows.start.start_ms();
             tracing::warn!(
                 feeder,
@@ -89,9 +114,10 @@ impl Shortfalls {
                 "the sealed files lack readings that were published; reporting a loss"
             );
         }
-        let compared = catalogue.uncompared().filter(|it| shortfalls.is_empty() && recount.has_counted(it));
-        if compared.is_some() || !shortfalls.is_empty() {
-            let comparison = SealedMessage::Comparison(Comparison { region, shortfalls, compared });
+        comparison.compared =
+            catalogue.uncompared().filter(|it| !comparison.has_findings() && recount.has_counted(it));
+        if comparison.compared.is_some() || comparison.has_findings() {
+            let comparison = SealedMessage::Comparison(comparison);
             for (coordinator, _) in assignment.map.with_role(Role::Coordinator) {
                 out.send(coordinator, Message::Sealed(comparison.clone()));
             }

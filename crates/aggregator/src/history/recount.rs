@@ -228,14 +228,20 @@ impl Recount {
                 && self.feeders.iter().all(|feeder| catalogue.is_closed_but_for_losses(*feeder, windows))
     }
 
-    /// Whether a stored chunk has readings that a restore may have lost unnoticed. It is then counted even if it is
-    /// final, or if no file is left of its time.
+    /// Whether a restore may have taken readings from a stored chunk's files unnoticed, or added some. The chunk is then
+    /// counted even if it is final, or if no file is left of its time.
     fn must_compare(&self, key: ChunkKey, catalogue: &Catalogue, files: &RegionFiles) -> bool {
         let windows = key.windows();
-        catalogue.uncompared().is_some_and(|it| overlap(&it, &windows))
-            && files.summary(key).is_some_and(|it| it.readings > 0)
-            && self.is_closed_but_for_losses(catalogue, &windows)
-            && !self.feeders.iter().all(|it| catalogue.has_file_from_before_restore(*it, &windows))
+        let Some((uncompared, stored)) = catalogue.uncompared().zip(files.summary(key)) else { return false };
+        let may_fall_short = || {
+            overlap(&uncompared, &windows)
+                && stored.readings > 0
+                && !self.feeders.iter().all(|it| catalogue.has_file_from_before_restore(*it, &windows))
+        };
+        let may_have_surplus = || {
+            key.is_final(stored) && self.feeders.iter().any(|it| catalogue.may_have_surplus(*it, &windows))
+        };
+        (may_fall_short() || may_have_surplus()) && self.is_closed_but_for_losses(catalogue, &windows)
     }
 
     /// The windows of the chunks that are next, or on their way. Retention leaves the rest of their minutes until they have come.

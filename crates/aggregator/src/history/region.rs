@@ -15,7 +15,7 @@ use nordlicht_core::{Message, Mono, NodeState, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use super::absences::Survey;
-use super::comparison::Shortfalls;
+use super::comparison::Differences;
 use super::files::{Entry, FileError, RegionFiles};
 use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
@@ -71,7 +71,7 @@ pub struct RegionHistory {
     /// The peers of which all that was fetched is on the disk.
     fetched_from: Vec<u16>,
     pub(super) recount: Recount,
-    shortfalls: Shortfalls,
+    differences: Differences,
     pub(super) handover: Option<Handover>,
     scrubbed: Option<ChunkKey>,
 }
@@ -104,7 +104,7 @@ impl RegionHistory {
             differing: BTreeSet::new(),
             fetched_from: Vec::new(),
             recount: Recount::default(),
-            shortfalls: Shortfalls::default(),
+            differences: Differences::default(),
             handover: None,
             scrubbed: None,
         }
@@ -119,7 +119,7 @@ impl RegionHistory {
 
     /// Merges a chunk into what is stored, at a later tick.
     pub fn save(&mut self, chunk: Chunk) {
-        self.shortfalls.note(hold(&mut self.unsaved, chunk, &self.files));
+        self.differences.note(hold(&mut self.unsaved, chunk, &self.files));
     }
 
     pub fn save_log(&mut self, chunk: Chunk) {
@@ -286,7 +286,7 @@ impl RegionHistory {
         // Another aggregator's chunk costs less than the gateways' logs.
         let recounts = self.repair.is_done() && self.recount(now, assignment, out);
         if self.repair.is_done() && self.unsaved.is_empty() {
-            self.shortfalls.tell(now, (region, &self.recount), assignment, out);
+            self.differences.tell(now, (region, &self.recount), assignment, out);
         }
         // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
         let is_alone = !self.fetched_from.iter().any(|it| owners.serving.contains(it));
@@ -307,8 +307,9 @@ impl RegionHistory {
         let Counted { chunks, off } = self.recount.tick(now, kept, &self.files, out);
         let worked = !chunks.is_empty() || self.recount.is_busy(now);
         self.learn_off(off.into_iter().map(|it| (it.start, it.end)).collect(), assignment);
-        for chunk in chunks {
-            self.shortfalls.compare_beside_losses(&chunk, &self.files, assignment);
+        for mut chunk in chunks {
+            self.differences.compare_beside_losses(&chunk, &self.files, assignment);
+            self.differences.take_surpluses(&mut chunk, &self.files, assignment);
             if chunk.summary().readings > 0 {
                 self.want_megawatts(chunk.key);
             }
@@ -402,7 +403,7 @@ impl RegionHistory {
                 {
                     self.want_megawatts(key);
                 }
-                self.shortfalls.note(chunk.merge(stored));
+                self.differences.note(chunk.merge(stored));
             }
             let summary = chunk.summary();
             // An earlier release has weighed megawatts differently in the header.

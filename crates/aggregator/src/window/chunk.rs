@@ -185,7 +185,7 @@ impl Row {
     }
 
     /// The places at which these final totals have fewer readings than were `published`.
-    fn short_of(&self, published: &Self) -> Vec<usize> {
+    pub fn short_of(&self, published: &Self) -> Vec<usize> {
         // Release 0.3 made windows final without counting the sealed files.
         let is_short = |place: &usize| {
             let own = self.cell(*place);

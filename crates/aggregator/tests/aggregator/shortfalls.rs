@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_api::reply::{Aggregate, StaleCause, Step};
-use nordlicht_core::catalogue::{Loss, Periods, Tenure};
+use nordlicht_core::catalogue::{Change, File, FileId, Loss, Periods, Tenure};
 use nordlicht_core::{ClusterTime, Totals};
 use nordlicht_wire::Window;
 
@@ -155,17 +155,48 @@ fn a_shortfall_in_undone_time_also_marks_the_last_seconds_that_no_aggregator_had
     assert_eq!((at(&world, 0, 45).revision, at(&world, 0, 45).stale_cause), (0, Some(StaleCause::Lost)));
 }
 
-#[test]
-#[ignore = "known issue"]
-fn known_restore_hides_late_reading() {
-    let mut world = World::with_short_periods(770.0);
-    restore(&mut world, false);
-    // The restored catalogue has forgotten that the time was closed, and lists a returning log's unacked reading as usual.
+/// The restored catalogue has forgotten what was closed, and lists a returning log's unacked reading in a usual file.
+fn restore_with_a_further_reading(world: &mut World) {
+    restore(world, false);
+    let closed = std::mem::take(&mut world.catalogue.closed);
+    let id = FileId::new(World::span(0, 60), world.attempt, 0);
+    let files = vec![File { id, feeders: vec![0].into(), holders: vec![0, 1], ..File::default() }];
+    world.edit(Change::Adopted { gateway: 0, asked: Vec::new(), files });
+    world.catalogue.closed = closed;
+    assert!(world.catalogue.late.is_empty());
     world.saved.entry((World::span(42, 42).start, 0)).and_modify(|totals| totals.readings += 1);
-    (0..2).for_each(|index| world.kill(index));
-    world.start(0);
-    world.run_s(40.0);
+}
+
+#[test]
+fn a_final_window_keeps_its_count_and_is_flagged_late_if_a_restore_adds_a_reading_to_its_files() {
+    for is_heard_at_once in [true, false] {
+        let mut world = World::with_short_periods(770.0);
+        restore_with_a_further_reading(&mut world);
+        world.ignores_comparisons = !is_heard_at_once;
+        for _ in 0..2 {
+            (0..2).for_each(|index| world.kill(index));
+            world.start(0);
+            world.run_s(40.0);
+            world.ignores_comparisons = false;
+        }
+        let shown = at(&world, 0, 42);
+        assert_eq!((shown.revision, shown.is_final, shown.late), (10, true, true), "{shown:?}");
+        for step in Step::ALL {
+            let flags = world.read(0, step, World::span(0, 120)).unwrap();
+            let is_supplemented = |it: &Aggregate| it.id == 0 && it.window() < World::span(0, 60).end;
+            assert!(flags.iter().all(|it| it.late == is_supplemented(it)), "{step:?}");
+        }
+        assert_eq!(losses(&world), []);
+        assert_eq!(world.catalogue.counted_files(0, &World::span(42, 43)).count(), 2);
+    }
+}
+
+#[test]
+fn a_reading_that_a_restore_adds_before_its_window_is_final_is_counted_and_not_flagged() {
+    let mut world = World::with_short_periods(100.0);
+    restore(&mut world, false);
+    world.saved.entry((World::span(42, 42).start, 0)).and_modify(|totals| totals.readings += 1);
+    world.run_s(670.0);
     let shown = at(&world, 0, 42);
-    assert_eq!(shown.revision, 10, "it has every acked reading");
-    assert!(shown.late || !shown.is_final, "known issue: the files have 11 readings, and it shows {shown:?}");
+    assert_eq!((shown.revision, shown.is_final, shown.late), (11, true, false), "{shown:?}");
 }

@@ -635,6 +635,8 @@ impl World {
                         continue;
                     } else if !comparison.shortfalls.is_empty() {
                         self.edit(Change::Shortfalls(comparison.shortfalls));
+                    } else if !comparison.surpluses.is_empty() {
+                        self.edit(Change::Surpluses(comparison.surpluses));
                     } else if self.compared_regions.insert(comparison.region)
                         && self.compared_regions.len() == 2
                     {

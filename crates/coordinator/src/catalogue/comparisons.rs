@@ -14,8 +14,8 @@ pub struct Comparisons(BTreeMap<RegionId, Comparison>);
 impl Comparisons {
     pub fn on_comparison(&mut self, comparison: Comparison) {
         // One owner of a region may know of a shortfall that the other has yet to fetch.
-        let is_pending = self.0.get(&comparison.region).is_some_and(|it| !it.shortfalls.is_empty());
-        if !is_pending || !comparison.shortfalls.is_empty() {
+        let is_pending = self.0.get(&comparison.region).is_some_and(Comparison::has_findings);
+        if !is_pending || comparison.has_findings() {
             self.0.insert(comparison.region, comparison);
         }
     }
@@ -26,10 +26,15 @@ impl Comparisons {
             return;
         }
         let mut is_named = true;
-        for Comparison { shortfalls, .. } in self.0.values_mut() {
+        for Comparison { shortfalls, surpluses, .. } in self.0.values_mut() {
             shortfalls.retain(|(feeder, windows)| !catalogue.has_lost_all(*feeder, windows));
             if !shortfalls.is_empty() {
                 changes.push(Change::Shortfalls(shortfalls.clone()));
+                is_named = false;
+            }
+            surpluses.retain(|surplus| catalogue.is_unflagged(*surplus));
+            if !surpluses.is_empty() {
+                changes.push(Change::Surpluses(surpluses.clone()));
                 is_named = false;
             }
         }

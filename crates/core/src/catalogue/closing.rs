@@ -11,6 +11,7 @@ use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::logs::common;
+use super::surpluses::ONLY_FLAGS;
 use super::{Catalogue, File, FileId, Loss};
 use crate::ClusterTime;
 use crate::ranges::{contains, hull, merged, overlap, without};
@@ -47,11 +48,11 @@ impl Catalogue {
         without(&open, &self.cut_periods(losses.map(|loss| loss.windows.clone()))).is_empty()
     }
 
-    /// Whether a file that no total counts may have readings of these feeders' `windows`.
+    /// Whether a file may have readings of these feeders' `windows` that the final totals lack.
     pub fn has_late(&self, feeders: &[FeederId], windows: &Range<Window>) -> bool {
         self.late.iter().filter(|part| overlap(&part.windows(), windows)).any(|part| {
             let windows = part.windows();
-            let mut files = self.files_in(&windows).filter(|file| file.id.tag == part.tag);
+            let mut files = self.files_in(&windows).filter(|file| file.id.tag == part.tag & !ONLY_FLAGS);
             files.any(|file| feeders.iter().any(|feeder| file.has_feeder(*feeder)))
         })
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    ListNews, Loss, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Summary, Tenure, Undone,
+    ListNews, Loss, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Summary, Surplus, Tenure, Undone,
     all_time, settled_before,
 };
 use crate::ranges::{contains, hull, merged, overlap};
@@ -202,6 +202,8 @@ pub enum Change {
     },
     /// By a memo, a restore in the undone time still awaited its comparison. Since format 6.
     WasUncompared,
+    /// The sealed files have readings that final windows lack. Since format 6.
+    Surpluses(Vec<Surplus>),
 }
 
 impl Edit {
@@ -413,6 +415,7 @@ impl Catalogue {
             Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
             Change::Shortfalls(ref shortfalls) => self.name_shortfalls(at, shortfalls),
+            Change::Surpluses(ref surpluses) => self.flag_surpluses(surpluses),
             Change::WentBack { gateway } => self.lose_later_log(at, gateway),
             Change::WasUncompared => self.await_earlier_comparison(),
             Change::Compared => self.untracked.forget_restore(),

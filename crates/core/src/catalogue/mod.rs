@@ -18,6 +18,7 @@ mod recovery;
 mod replica;
 mod sealing;
 mod shortfalls;
+mod surpluses;
 mod undated;
 mod untracked;
 
@@ -40,6 +41,7 @@ pub use replica::{Cursor, Replica, Update};
 pub use sealing::{Awaited, Cuts};
 use serde::{Deserialize, Serialize};
 pub use shortfalls::Comparison;
+pub use surpluses::Surplus;
 pub use undated::is_undated;
 pub use untracked::Untracked;
 
@@ -87,7 +89,7 @@ pub struct Catalogue {
     #[serde(default)]
     pub closed: Arc<Closed>,
     /// The files that have turned up for closed time. No total counts them. One that is late only in part is here
-    /// with its tag, and the bounds of each such part.
+    /// with its tag, and the bounds of each such part. A file with a [`Surplus`] is here under an altered tag, and counts.
     #[serde(default)]
     pub late: BTreeSet<FileId>,
     /// The last of the disks' own. Time is cut without waiting for a period's end until it has come this far.

@@ -10,7 +10,7 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::untracked::open_from;
-use super::{Catalogue, Loss};
+use super::{Catalogue, Loss, Surplus};
 use crate::ClusterTime;
 use crate::ranges::{overlap, without};
 
@@ -20,8 +20,17 @@ pub struct Comparison {
     pub region: RegionId,
     /// The windows in which each feeder's files lack readings, and that no loss names yet.
     pub shortfalls: Vec<(FeederId, Range<Window>)>,
-    /// The catalogue's [uncompared time](Catalogue::uncompared), once none of it has an unnamed shortfall.
+    /// The surpluses whose windows lack the flag `late`.
+    pub surpluses: Vec<Surplus>,
+    /// The catalogue's [uncompared time](Catalogue::uncompared), once both lists are empty.
     pub compared: Option<Range<Window>>,
+}
+
+impl Comparison {
+    /// Whether the catalogue has something to learn from it.
+    pub fn has_findings(&self) -> bool {
+        !self.shortfalls.is_empty() || !self.surpluses.is_empty()
+    }
 }
 
 impl Catalogue {

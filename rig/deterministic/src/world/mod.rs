@@ -25,7 +25,7 @@ use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, V
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use staleness::{first_unmarked_backlog, longest_unshown, newest_windows, stale_times};
-pub use story::{StoryTally, play_story};
+pub use story::{StoryAnswers, StoryTally, answers_after, play_story};
 use timeliness::Owed;
 use totals::{Told, shown};
 

@@ -11,7 +11,7 @@ use nordlicht_core::Role;
 use nordlicht_core::ranges::merged;
 use nordlicht_wire::{FeederId, Seat, Window};
 
-use super::Stage;
+use super::{Stage, StoryAnswers};
 use crate::book::{Book, Exported, brief, check_settled};
 use crate::constants::REGIONS;
 use crate::copies::durable_blocks;
@@ -61,6 +61,9 @@ impl Stage {
     }
 
     pub fn check_windows(&mut self) -> Result<(), String> {
+        if !self.checks_windows {
+            return Ok(());
+        }
         let acked_by = self.now().saturating_sub(TO_SHOW);
         for shown in self.shown_windows() {
             self.world.oracle.book.as_mut().expect("a story has a book").check_window(&shown, acked_by)?;
@@ -95,6 +98,18 @@ impl Stage {
             values: row.values,
         });
         exported.collect()
+    }
+
+    /// Call it after the last outage.
+    pub fn answers(&mut self) -> Result<StoryAnswers, String> {
+        self.run(TO_COUNT);
+        let (view, _) = self.views().pop().ok_or("wedged: no aggregator answers")?;
+        let (export, losses) = (self.export(&view), view.copies.losses());
+        Ok(StoryAnswers {
+            exported: export.iter().map(|it| (it.device, it.time_ms)).collect(),
+            named_losses: losses.len(),
+            verdict: self.book().check_export(&export, &losses),
+        })
     }
 
     /// Call it after the last outage.

@@ -15,7 +15,7 @@ use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::message::admin::{AdminMessage, Refusal, Reply};
 use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_scenario::Meter;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{DeviceId, FeederId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -37,6 +37,19 @@ const SPARE_HOMES: u32 = 6;
 const LONG_OUTAGE_S: i64 = 720;
 /// The operator's requests come from here, as if through an aggregator that no fault strikes.
 const CONSOLE: NodeId = Role::Aggregator.node(9);
+
+/// Every story ends with these acts, after which all of its time is sealed.
+const END: [Act; 3] = [Act::Settle, Act::Outage, Act::Settle];
+
+/// What a client is told at a story's end, and what it should have been told.
+#[derive(Debug)]
+pub struct StoryAnswers {
+    /// The device and time of each exported reading.
+    pub exported: BTreeSet<(Option<DeviceId>, u64)>,
+    pub named_losses: usize,
+    /// The check of the export against the acks.
+    pub verdict: Result<u64, String>,
+}
 
 /// How much a story did, which shows that its checks had something to check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,6 +85,7 @@ struct Stage {
     /// What the operator has enrolled, while every order is known to stand.
     register: Option<operator::Register>,
     replies: BTreeMap<u64, Result<Reply, Refusal>>,
+    checks_windows: bool,
     tally: StoryTally,
 }
 
@@ -79,8 +93,7 @@ struct Stage {
 pub fn play_story(story: &Story, seed: u64) -> Result<StoryTally, String> {
     let mut stage = Stage::new(story.gateways, seed);
     stage.run(3 * SECOND);
-    let end = [Act::Settle, Act::Outage, Act::Settle];
-    for (number, act) in story.acts.iter().chain(&end).enumerate() {
+    for (number, act) in story.acts.iter().chain(&END).enumerate() {
         let began_ms = stage.now() / MS;
         trace(|| format!("act {number}, at {began_ms} ms: {act:?}"));
         stage.play(*act).map_err(|failure| format!("{failure}; in act {number}, from {began_ms} ms"))?;
@@ -89,6 +102,15 @@ pub fn play_story(story: &Story, seed: u64) -> Result<StoryTally, String> {
         .demand_all_back()
         .inspect_err(|_| trace(|| format!("{:?}", stage.world.log.cluster().catalogue)))?;
     Ok(stage.tally)
+}
+
+/// Plays on past any wrong window, for stories that break an assumption.
+pub fn answers_after(story: &Story, seed: u64) -> Result<StoryAnswers, String> {
+    let mut stage = Stage::new(story.gateways, seed);
+    stage.checks_windows = false;
+    stage.run(3 * SECOND);
+    story.acts.iter().chain(&END).try_for_each(|act| stage.play(*act))?;
+    stage.answers()
 }
 
 impl Stage {
@@ -115,7 +137,19 @@ impl Stage {
         let register =
             Some(operator::Register::new(&world.homes[..world.homes.len() - SPARE_HOMES as usize]));
         let (folders, backups, suffered, dead, forgotten, replies, tally) = Default::default();
-        Self { world, rng, folders, backups, suffered, dead, forgotten, register, replies, tally }
+        Self {
+            world,
+            rng,
+            folders,
+            backups,
+            suffered,
+            dead,
+            forgotten,
+            register,
+            replies,
+            checks_windows: true,
+            tally,
+        }
     }
 
     fn now(&self) -> Micros {
