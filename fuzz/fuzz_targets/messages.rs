@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Message::Census(CensusMessage::Returns { feeders, .. }) => {
             feeders.iter().for_each(|it| _ = it.claims.decode());
         }
-        Message::Member(MemberMessage::Map(update)) => drop(update.apply(None)),
+        Message::Member(MemberMessage::Map(update, _)) => drop(update.apply(None)),
         Message::Member(MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. }) => {
             tables.iter().for_each(|(_, table)| _ = (table.revision(), table.holder(7)));
         }
