@@ -26,3 +26,8 @@ Stopping the whole tree of processes is what a busy virtual machine does, and it
 A drill's test excuses reversions, and nothing else, if its simulator was over 250 ms late at p99. A takeover while a
 dispatch still converges is not tested on a real cluster: the offset then moves by nearly 5% a window under any holder,
 which is as much as the step that the test looks for.
+
+## On starved cores, with 0.6
+
+At a load of 140 on 16 cores, two tests of the API failed once, and passed in two replays each. Neither is traced, and neither was changed.
+`every_operation_takes_a_token_…` saw none of 70 streams turned away, probably because stalled ones gave way. `reserve_and_delivery_match_…` had a dispatch of 102% of an earlier window's reserve accepted.
