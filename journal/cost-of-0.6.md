@@ -20,3 +20,14 @@ On the same build, `steady` and `pause` passed once each, at 60.6 and 59.3 ms. `
 
 `audit/roll` from 0.5.1 to 07e88043 passed on that processor, with 100,000 devices and the `cases` profile: 173 million readings, all acked, a loop p99 of 65.2 ms, and none of 565 orders refused.
 With its default of 400,000, the cluster of 0.5.1 didn't become steady in the one try, in which the host withheld 78 CPU-seconds.
+
+On 4124d72e, all four drills passed twice, on another such machine and with no run of the release beside them:
+
+| Drill | Loop p99, ms | Ack p99, s | Million readings a CPU-second | CPU-seconds withheld |
+|---|---|---|---|---|
+| `steady` | 60.6, 61.8 | 0.9, 0.9 | 0.91, 1.09 | 0, 0 |
+| `pause` | 59.9, 59.2 | 0.9, 0.9 | 0.56, 0.64 | 0, 0 |
+| `storm` | 65.6, 66.3 | 11.0, 8.8 | 1.86, 1.94 | 6, 39 |
+| `heatwave` | 72.8, 68.2 | 2.2, 1.7 | 2.63, 2.78 | 15, 5 |
+
+The storm's acks took twice as long as above. The host withheld more, and a further regression is not ruled out.
