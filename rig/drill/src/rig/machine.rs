@@ -88,15 +88,16 @@ impl Machine {
         Ok(Self { crowded, is_direct: 2 * threads.direct > threads.all, all, reserved, shared })
     }
 
-    /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait.
+    /// On crowded cores the control path, which would have machines of its own, goes first. So do gateways: a
+    /// device that lacks acks costs the simulator twice as much, so a simulator that starved them would never recover.
     ///
     /// But the relays of direct devices fill every core that they get for as long as a swing lasts, so they go last.
     pub fn place(&self, node: NodeId) -> Place {
         match self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
             Some(reserved) => Place { niceness: 0, cores: reserved.cores.clone() },
             None => self.ranked(match (node.role, self.is_direct) {
-                (Role::Gateway | Role::Aggregator, false) | (Role::Relay, true) => LAST,
-                (Role::Gateway | Role::Aggregator, true) => SECOND,
+                (Role::Relay, true) => LAST,
+                (Role::Gateway, true) | (Role::Aggregator, _) => SECOND,
                 _ => FIRST,
             }),
         }
@@ -134,6 +135,16 @@ mod tests {
                 machine.place(Role::Relay.node(0)).niceness < machine.simulator().niceness,
                 relays_first
             );
+        }
+    }
+
+    #[test]
+    fn the_simulator_never_goes_before_gateways_or_aggregators() {
+        for direct in [10, 90] {
+            let machine = Machine::share(vec![0, 1], &[], &[], Threads { all: 100, direct }).unwrap();
+            for role in [Role::Gateway, Role::Aggregator] {
+                assert!(machine.place(role.node(0)).niceness <= machine.simulator().niceness);
+            }
         }
     }
 

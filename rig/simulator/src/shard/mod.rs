@@ -45,7 +45,6 @@ pub struct Shard {
     /// A home to power on, and whether that ends a fault.
     boots: Wheel<(u32, bool)>,
     faults: Faults,
-    rests_until_us: u64,
     /// Room for the alarms that are due, and for the homes of a sweep.
     waking: Vec<(u32, u32)>,
     napping: Vec<u32>,

@@ -23,9 +23,11 @@ use crate::wheel::{Wheel, tick_after};
 
 /// Left alone, a feeder carries at most this share of its limit.
 const NORMAL_LOAD: f32 = 0.6;
-/// The fleet's first boot is spread out, to this many devices a second.
+/// The fleet's first boot is spread out, to at most this many devices a second.
 const BOOTS_PER_S: u64 = 500_000;
-/// One thread can't take its share of that if the fleet has few.
+/// And to this many for each core of a machine, which the simulator may share with the servers that seat them.
+const CORE_BOOTS_PER_S: u64 = 12_500;
+/// The most that one thread takes.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
 /// At a plan's own pace, so many boot together. One by one, their hellos would be too far apart to share datagrams.
 const NEIGHBOURS: u64 = 256;
@@ -162,7 +164,6 @@ impl Shard {
             concentrators,
             boots,
             faults,
-            rests_until_us: 0,
             napping: Vec::new(),
             waking,
             reserve,
@@ -179,7 +180,10 @@ impl Shard {
             Some(per_s) => (per_s.get().into(), NEIGHBOURS, self.world.rng.u64(..NEIGHBOURS)),
             None => (BOOTS_PER_S, 1, 0),
         };
-        let spread_us = (1_000_000 * fleet / per_s).max(1_000_000 * count / SHARD_BOOTS_PER_S);
+        let machine = (self.plan.devices(), CORE_BOOTS_PER_S * self.plan.max_threads.max(1) as u64);
+        let paces = [(fleet, per_s), machine, (count, SHARD_BOOTS_PER_S)];
+        let spread_us =
+            paces.map(|(devices, per_s)| 1_000_000 * devices / per_s).into_iter().fold(0, u64::max);
         for home in 0..count {
             let turn = home.saturating_sub((home + first) % together);
             self.boots.push(tick_after(now_us + spread_us * turn / count), (home as u32, false));

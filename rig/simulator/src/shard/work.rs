@@ -4,7 +4,7 @@ use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes, true_monotoni
 
 use super::Shard;
 use crate::grid::law;
-use crate::home::{COMMAND_BYTES, Footprint, Home, WINDOW_US, World};
+use crate::home::{COMMAND_BYTES, Footprint, Home, World};
 use crate::network::{Downlinks, fault};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
@@ -25,11 +25,6 @@ const BATCH: usize = 32;
 const MOST_HELD_IN_CALM: u16 = 5;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
-/// Until time 0 is known, a shard that is later than this lets its devices skip their samples for a while.
-/// One that worked on would starve the servers beside it, and unanswered devices cost too much for it ever to
-/// catch up. None boots for as long again.
-const MAX_WARM_UP_LAG_US: u64 = 25_000;
-const REST_US: u64 = 100_000;
 /// An edge's burst of commands takes every core, and a device must catch up before it gets one. So from this long before
 /// a step until this long after, idle time goes to the renewals that wait, and to the samples.
 const EARLY_RENEWALS_US: (u64, u64) = (150_000, 25_000);
@@ -174,21 +169,10 @@ impl Shard {
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
         // Until time 0, devices boot only as fast as the shard can attach them.
-        let rested = now_us >= self.rests_until_us + REST_US;
-        if !busy && rested && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
+        if !busy && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
             busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
         }
         busy || self.replay_commands() | self.flood() || self.prepare_for_step()
-    }
-
-    /// Whether samples are skipped, now that some are this late.
-    fn rests(&mut self, now_us: u64, late_us: u64, count: usize) -> bool {
-        let warming_up = self.world.grid.zero_us == u64::MAX;
-        if warming_up && late_us > MAX_WARM_UP_LAG_US && now_us >= self.rests_until_us {
-            self.rests_until_us = now_us + REST_US;
-            self.world.status.lag.add(Work::Samples, late_us, count);
-        }
-        warming_up && now_us < self.rests_until_us
     }
 
     #[inline(never)]
@@ -196,11 +180,6 @@ impl Shard {
         self.take_steps(now_us);
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
         alarms.clone_into(&mut self.waking);
-        if self.rests(now_us, late_us, self.waking.len()) {
-            let next = (now_us - late_us + WINDOW_US) / TICK_US;
-            self.waking.iter().for_each(|&alarm| self.world.alarms.push(next, alarm));
-            return Some(self.waking.len());
-        }
         let Self { homes, world, down, waking, .. } = self;
         let known = &mut down.known.reader();
         visit(homes, world, waking, (|alarm| alarm.0, Footprint::All), |home, world, &alarm, now_us| {
@@ -216,14 +195,7 @@ impl Shard {
     fn sweep(&mut self, now_us: u64) -> Option<usize> {
         let sweep = self.world.network.begin_sweep(now_us, &mut self.napping)?;
         self.take_steps(now_us);
-        let rests = self.rests(now_us, sweep.late_us, self.napping.len());
         let Self { homes, world, down, napping, .. } = self;
-        if rests {
-            let (network, skipped_us) = (&mut world.network, (sweep.late_us / WINDOW_US + 1) * WINDOW_US);
-            napping.retain(|&home| {
-                network.nap_over(home, now_us).is_some_and(|due_us| !network.nap(home, due_us + skipped_us))
-            });
-        }
         let known = &mut down.known.reader();
         visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
             let until_us = world.network.last_sent_us(index, now_us);
