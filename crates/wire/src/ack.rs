@@ -1,7 +1,7 @@
 //! A gateway's verdicts on readings.
 
 use crate::bytes::{Reader, Writer};
-use crate::frame::{open, seal_draft};
+use crate::frame::{open_body, seal_draft, sized};
 use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, Stretch, Summary, TAG, Window};
 
 /// Why a gateway will never take a reading. One that is too old, or whose slot is taken, may count all the same: a former
@@ -78,7 +78,8 @@ pub struct Ack {
 }
 
 impl Ack {
-    pub const LEN: usize = Self::SUMMARIES_AT + 16 + TAG;
+    pub const LEN: usize = HEADER + Self::BODY + TAG;
+    pub const BODY: usize = 26;
     /// How many consecutive windows an ack can cover,
     pub const WINDOWS: u64 = 4;
     /// and a dense one.
@@ -183,8 +184,15 @@ impl Ack {
 
     #[inline(always)]
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let plain = open::<{ Self::LEN }>(key, Kind::Ack, frame)?;
-        let (mut head, mut body) = (Reader(frame), Reader(&plain[HEADER..]));
+        let (frame, mut body) = (sized(Kind::Ack, frame)?, [0; Self::BODY]);
+        open_body(key, frame, &mut body)?;
+        Self::from_body(frame, &body)
+    }
+
+    /// Reads an authentic frame whose body has been opened.
+    #[inline(always)]
+    pub fn from_body(frame: &[u8; Self::LEN], body: &[u8; Self::BODY]) -> Result<Self, Rejected> {
+        let (mut head, mut body) = (Reader(sized::<{ Self::LEN }>(Kind::Ack, frame)?), Reader(body));
         let (flags, slots, fingerprint, credit) = (head.u8(), body.u32(), body.u32(), body.u16());
         Ok(Self {
             verdict: *Verdict::ALL.get(usize::from(flags & 7)).ok_or(Rejected::Malformed)?,

@@ -74,8 +74,9 @@ pub(crate) fn draft<const N: usize>(first: u8, fill: impl FnOnce(&mut Writer<'_>
     frame
 }
 
+/// Encrypts a draft's body in place, and writes its tag.
 #[inline(always)]
-pub(crate) fn seal_draft(frame: &mut [u8], key: &Key) {
+pub fn seal_draft(frame: &mut [u8], key: &Key) {
     let (header, rest) = frame.split_first_chunk_mut::<HEADER>().expect("a frame has a header");
     let (body, tag) = rest.split_last_chunk_mut::<TAG>().expect("a frame has a tag");
     *tag = Aegis128L::<TAG>::new(&key.0, header).encrypt_in_place(body, &[]);
@@ -98,7 +99,7 @@ pub(crate) fn open<const N: usize>(key: &Key, kind: Kind, frame: &[u8]) -> Resul
 
 /// Decrypts a frame's body into `body`.
 #[inline(always)]
-pub(crate) fn open_body(key: &Key, frame: &[u8], body: &mut [u8]) -> Result<(), Rejected> {
+pub fn open_body(key: &Key, frame: &[u8], body: &mut [u8]) -> Result<(), Rejected> {
     let (header, rest) = frame.split_first_chunk::<HEADER>().expect("a frame has a header");
     let (sealed, tag) = rest.split_last_chunk::<TAG>().expect("a frame has a tag");
     body.copy_from_slice(sealed);

@@ -36,7 +36,7 @@ pub use command::{
 };
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use feeder_region::FeederRegion;
-pub use frame::{HEADER, Kind, Rejected, TAG};
+pub use frame::{HEADER, Kind, Rejected, TAG, open_body, seal_draft};
 pub use headroom::{Connection, Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey, MasterKeys};

@@ -218,7 +218,7 @@ pub struct Reading {
 
 impl Reading {
     pub const LEN: usize = HEADER + Self::BODY + TAG;
-    const BODY: usize = 6;
+    pub const BODY: usize = 6;
 
     /// What it adds to an ack's fingerprint.
     #[inline]
@@ -292,7 +292,13 @@ impl Reading {
     pub fn open_values(frame: &[u8; Self::LEN], key: &Key) -> Result<Values, Rejected> {
         let mut body = [0; Self::BODY];
         open_body(key, frame, &mut body)?;
-        Ok(Values::read(&mut Reader(&body)))
+        Ok(Self::values_in(&body))
+    }
+
+    /// The values in an opened body.
+    #[inline(always)]
+    pub fn values_in(body: &[u8; Self::BODY]) -> Values {
+        Values::read(&mut Reader(body))
     }
 }
 

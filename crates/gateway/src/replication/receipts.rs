@@ -195,10 +195,7 @@ impl AckQueue {
             while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
                 let count = run.len().min(Self::BUNDLED_BURST / weight);
                 let frames = &mut drafts[run.start..][..count];
-                frames
-                    .iter_mut()
-                    .zip(&keys[run.start..])
-                    .for_each(|(frame, key)| Ack::seal_draft(frame, key));
+                nordlicht_cipher::seal_all(frames, &keys[run.start..][..count]);
                 replies.acknowledge(receipts.sources[*source as usize], frames);
                 (run.start, left) = (run.start + count, left.saturating_sub(count * weight));
                 self.sent += usize::from(run.start == run.end);

@@ -1,0 +1,209 @@
+//! AEGIS-128L on vectors that hold one block for each of several keys, for one block of message and no associated data.
+//!
+//! No branch and no address depends on a key or a body, and a tag is compared as a whole.
+
+use archmage::intrinsics::x86_64::*;
+use archmage::{X64V3CryptoToken, X64V4xToken, arcane, rite};
+use nordlicht_wire::{HEADER, Key, TAG};
+
+use crate::MAX_BODY;
+
+const BLOCK: usize = 16;
+
+/// The cipher's two constants: the Fibonacci numbers modulo 256.
+const FIBONACCI: [u8; 2 * BLOCK] = {
+    let (mut bytes, mut at) = ([0u8; 2 * BLOCK], 2);
+    bytes[1] = 1;
+    while at < bytes.len() {
+        bytes[at] = bytes[at - 1].wrapping_add(bytes[at - 2]);
+        at += 1;
+    }
+    bytes
+};
+
+#[inline(always)]
+fn block(bytes: &[u8], at: usize) -> &[u8; BLOCK] {
+    bytes[at..].first_chunk().expect("a tag follows the body")
+}
+
+#[inline(always)]
+fn block_mut(bytes: &mut [u8], at: usize) -> &mut [u8; BLOCK] {
+    bytes[at..].first_chunk_mut().expect("a tag follows the body")
+}
+
+/// The cipher, in a module that has `Vector`, its number of `KEYS`, `join` and `split`.
+macro_rules! cipher {
+    ($Token:ident, $round:ident, $xor:ident, $and:ident) => {
+        /// The block at `at` of each frame.
+        #[rite]
+        fn gather<const N: usize>(token: $Token, frames: &[[u8; N]; KEYS], at: usize) -> Vector {
+            let mut blocks = [_mm_setzero_si128(); KEYS];
+            for (loaded, frame) in blocks.iter_mut().zip(frames) {
+                *loaded = _mm_loadu_si128(block(frame, at));
+            }
+            join(token, blocks)
+        }
+
+        #[rite]
+        fn repeat(token: $Token, bytes: &[u8], at: usize) -> Vector {
+            join(token, [_mm_loadu_si128(block(bytes, at)); KEYS])
+        }
+
+        #[rite]
+        fn update(_token: $Token, s: [Vector; 8], first: Vector, second: Vector) -> [Vector; 8] {
+            [
+                $round(s[7], $xor(s[0], first)),
+                $round(s[0], s[1]),
+                $round(s[1], s[2]),
+                $round(s[2], s[3]),
+                $round(s[3], $xor(s[4], second)),
+                $round(s[4], s[5]),
+                $round(s[5], s[6]),
+                $round(s[6], s[7]),
+            ]
+        }
+
+        /// Returns the two halves of the bodies, decrypted if it `OPENS` and else encrypted, and the right tags.
+        #[rite]
+        fn run<const N: usize, const OPENS: bool>(
+            token: $Token,
+            frames: &[[u8; N]; KEYS],
+            keys: &[Key; KEYS],
+        ) -> [Vector; 3] {
+            let len = N - HEADER - TAG;
+            let mut mask = [0; MAX_BODY];
+            mask[..len].fill(0xFF);
+            let masks = [repeat(token, &mask, 0), repeat(token, &mask, BLOCK)];
+            let (c0, c1) = (repeat(token, &FIBONACCI, 0), repeat(token, &FIBONACCI, BLOCK));
+            let (key, nonce) = (gather(token, &keys.map(|key| key.0), 0), gather(token, frames, 0));
+
+            let both = $xor(key, nonce);
+            let mut s = [both, c1, c0, c1, both, $xor(key, c0), $xor(key, c1), $xor(key, c0)];
+            for _ in 0..10 {
+                s = update(token, s, nonce, key);
+            }
+
+            let second = if len > BLOCK { gather(token, frames, HEADER + BLOCK) } else { masks[1] };
+            let given = [$and(gather(token, frames, HEADER), masks[0]), $and(second, masks[1])];
+            let other = [
+                $xor(given[0], $and($xor($xor(s[6], s[1]), $and(s[2], s[3])), masks[0])),
+                $xor(given[1], $and($xor($xor(s[2], s[5]), $and(s[6], s[7])), masks[1])),
+            ];
+            let plain = if OPENS { other } else { given };
+            s = update(token, s, plain[0], plain[1]);
+
+            let lengths = $xor(s[2], join(token, [_mm_set_epi64x(8 * len as i64, 0); KEYS]));
+            for _ in 0..7 {
+                s = update(token, s, lengths, lengths);
+            }
+            let tag = $xor($xor($xor(s[0], s[1]), $xor(s[2], s[3])), $xor($xor(s[4], s[5]), s[6]));
+            [other[0], other[1], tag]
+        }
+
+        #[arcane]
+        fn seal_groups<const N: usize>(token: $Token, drafts: &mut [[[u8; N]; KEYS]], keys: &[[Key; KEYS]]) {
+            for (drafts, keys) in drafts.iter_mut().zip(keys) {
+                let [low, high, tags] = run::<N, false>(token, drafts, keys);
+                let (low, high, tags) = (split(token, low), split(token, high), split(token, tags));
+                for (place, draft) in drafts.iter_mut().enumerate() {
+                    // A short body's block reaches into the tag, which is written last.
+                    _mm_storeu_si128(block_mut(draft, HEADER), low[place]);
+                    if N > HEADER + BLOCK + TAG {
+                        _mm_storeu_si128(block_mut(draft, HEADER + BLOCK), high[place]);
+                    }
+                    _mm_storeu_si128(block_mut(draft, N - TAG), tags[place]);
+                }
+            }
+        }
+
+        #[arcane]
+        fn open_groups<const N: usize, const B: usize>(
+            token: $Token,
+            frames: &[[[u8; N]; KEYS]],
+            keys: &[[Key; KEYS]],
+            bodies: &mut [[Option<[u8; B]>; KEYS]],
+        ) {
+            for ((frames, keys), bodies) in frames.iter().zip(keys).zip(bodies) {
+                let [low, high, tags] = run::<N, true>(token, frames, keys);
+                let (low, high) = (split(token, low), split(token, high));
+                let differences = split(token, $xor(tags, gather(token, frames, N - TAG)));
+                for (place, body) in bodies.iter_mut().enumerate() {
+                    let mut plain = [0; MAX_BODY];
+                    _mm_storeu_si128(block_mut(&mut plain, 0), low[place]);
+                    _mm_storeu_si128(block_mut(&mut plain, BLOCK), high[place]);
+                    let is_authentic = _mm_testz_si128(differences[place], differences[place]) != 0;
+                    *body = plain.first_chunk().copied().filter(|_| is_authentic);
+                }
+            }
+        }
+
+        pub fn seal_all<const N: usize>(token: $Token, drafts: &mut [[u8; N]], keys: &[Key]) {
+            let ((groups, rest), (keys, rest_keys)) = (drafts.as_chunks_mut(), keys.as_chunks());
+            seal_groups(token, groups, keys);
+            if !rest.is_empty() {
+                let mut last = padded(rest);
+                seal_groups(token, &mut last, &padded(rest_keys));
+                rest.copy_from_slice(&last[0][..rest.len()]);
+            }
+        }
+
+        pub fn open_all<const N: usize, const B: usize>(
+            token: $Token,
+            frames: &[[u8; N]],
+            keys: &[Key],
+            bodies: &mut [Option<[u8; B]>],
+        ) {
+            let ((groups, rest), (keys, rest_keys)) = (frames.as_chunks(), keys.as_chunks());
+            let (bodies, rest_bodies) = bodies.as_chunks_mut();
+            open_groups(token, groups, keys, bodies);
+            if !rest.is_empty() {
+                let mut last = [[None; KEYS]];
+                open_groups(token, &padded(rest), &padded(rest_keys), &mut last);
+                rest_bodies.copy_from_slice(&last[0][..rest.len()]);
+            }
+        }
+    };
+}
+
+/// One whole group, in which the last of `some` is repeated.
+#[inline(always)]
+fn padded<T: Copy, const KEYS: usize>(some: &[T]) -> [[T; KEYS]; 1] {
+    [std::array::from_fn(|place| some[place.min(some.len() - 1)])]
+}
+
+pub mod four {
+    use super::*;
+
+    type Vector = __m512i;
+    const KEYS: usize = 4;
+    cipher!(X64V4xToken, _mm512_aesenc_epi128, _mm512_xor_si512, _mm512_and_si512);
+
+    #[rite]
+    fn join(_token: X64V4xToken, [a, b, c, d]: [__m128i; KEYS]) -> Vector {
+        _mm512_inserti64x4::<1>(_mm512_castsi256_si512(_mm256_set_m128i(b, a)), _mm256_set_m128i(d, c))
+    }
+
+    #[rite]
+    fn split(_token: X64V4xToken, all: Vector) -> [__m128i; KEYS] {
+        let (first, second) = (_mm512_castsi512_si128(all), _mm512_extracti32x4_epi32::<1>(all));
+        [first, second, _mm512_extracti32x4_epi32::<2>(all), _mm512_extracti32x4_epi32::<3>(all)]
+    }
+}
+
+pub mod two {
+    use super::*;
+
+    type Vector = __m256i;
+    const KEYS: usize = 2;
+    cipher!(X64V3CryptoToken, _mm256_aesenc_epi128, _mm256_xor_si256, _mm256_and_si256);
+
+    #[rite]
+    fn join(_token: X64V3CryptoToken, [a, b]: [__m128i; KEYS]) -> Vector {
+        _mm256_set_m128i(b, a)
+    }
+
+    #[rite]
+    fn split(_token: X64V3CryptoToken, all: Vector) -> [__m128i; KEYS] {
+        [_mm256_castsi256_si128(all), _mm256_extracti128_si256::<1>(all)]
+    }
+}
