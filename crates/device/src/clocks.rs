@@ -3,13 +3,14 @@
 //! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
 //! server's death or restart makes a device ask for anything.
 
-use nordlicht_wire::{Anchor, Command, Mono, drift};
+use nordlicht_wire::{Anchor, Mono, drift};
 
-use crate::DeviceTime;
+use crate::{DeviceTime, Terms};
 
 const RELAYS: usize = 2;
 /// Controllers name the coordinators first. A majority of them answers any holder of a lease.
-const TAUGHT: usize = 3;
+pub(crate) const TAUGHT: usize = 3;
+pub(crate) const BOUNDS: usize = RELAYS + TAUGHT;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Bound {
@@ -32,14 +33,6 @@ impl Bound {
         drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed()
     }
 
-    /// The same for a command that names this clock. The search begins at the place `usual`.
-    #[inline(always)]
-    fn date(self, now: DeviceTime, command: &Command<'_>, usual: usize) -> Option<i64> {
-        let anchor = command.anchors_from(usual).find(|anchor| anchor.clock == self.clock);
-        let anchor = anchor.or_else(|| command.anchor_of(self.clock)).filter(|_| self.clock != 0)?;
-        Some(self.beyond(anchor.issued, now))
-    }
-
     #[inline(always)]
     fn is_tighter_than(self, other: Self) -> bool {
         self.clock == other.clock && self.offset.wrapping_sub(other.offset).cast_signed() < 0
@@ -58,7 +51,7 @@ pub(crate) struct Dated {
 #[repr(C)]
 pub(crate) struct Clocks {
     /// The relays', and then those that the last applied command taught.
-    bounds: [Bound; RELAYS + TAUGHT],
+    bounds: [Bound; BOUNDS],
 }
 
 impl Clocks {
@@ -94,44 +87,52 @@ impl Clocks {
 
     /// Takes a signed command, and drops the bounds that it disproves.
     #[inline(always)]
-    pub fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
-        self.date_unless_disproved(now, command).unwrap_or_else(|| self.drop_disproved(now, command))
+    pub fn date(&mut self, now: DeviceTime, terms: &Terms<'_>) -> Dated {
+        self.date_unless_disproved(now, terms).unwrap_or_else(|| self.drop_disproved(now, terms))
+    }
+
+    /// The greatest age of a command by one bound, if it names that clock.
+    #[inline(always)]
+    fn age_by(&self, place: usize, now: DeviceTime, terms: &Terms<'_>) -> Option<i64> {
+        let bound = self.bounds[place];
+        terms.issued(place, bound.clock).map(|issued| bound.beyond(issued, now))
     }
 
     #[inline(always)]
-    fn date_unless_disproved(&self, now: DeviceTime, command: &Command<'_>) -> Option<Dated> {
-        let [first, second, taught @ ..] = &self.bounds;
-        let own = [first.date(now, command, TAUGHT), second.date(now, command, TAUGHT)];
-        let relays = u8::from(own[0].is_some()) | u8::from(own[1].is_some()) << 1;
-        let taught = [
-            taught[0].date(now, command, 0),
-            taught[1].date(now, command, 1),
-            taught[2].date(now, command, 2),
-        ];
-        let least_us =
-            own.iter().chain(&taught).fold(i64::MAX, |least, age| least.min(age.unwrap_or(i64::MAX)));
-        Some(Dated { age_us: (least_us < i64::MAX).then_some(least_us.try_into().ok()?), relays })
+    fn date_unless_disproved(&self, now: DeviceTime, terms: &Terms<'_>) -> Option<Dated> {
+        let (mut least_us, mut named) = (i64::MAX, 0);
+        for place in 0..BOUNDS {
+            if let Some(age_us) = self.age_by(place, now, terms) {
+                (least_us, named) = (least_us.min(age_us), named | 1 << place);
+            }
+        }
+        let age_us = (least_us < i64::MAX).then_some(least_us.try_into().ok()?);
+        Some(Dated { age_us, relays: named % (1 << RELAYS) })
     }
 
     #[cold]
-    fn drop_disproved(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
-        let is_disproved = |bound: &&mut Bound| bound.date(now, command, 0).is_some_and(i64::is_negative);
-        self.bounds.iter_mut().filter(is_disproved).for_each(|bound| *bound = Bound::default());
-        self.date_unless_disproved(now, command).expect("the others hold")
+    fn drop_disproved(&mut self, now: DeviceTime, terms: &Terms<'_>) -> Dated {
+        for place in 0..BOUNDS {
+            if self.age_by(place, now, terms).is_some_and(i64::is_negative) {
+                self.bounds[place] = Bound::default();
+            }
+        }
+        self.date_unless_disproved(now, terms).expect("the others hold")
     }
 
     /// Learns the first clocks of a command that is at most `age_us` old.
     #[inline(always)]
-    pub fn learn(&mut self, now: DeviceTime, command: &Command<'_>, age_us: u64) {
-        let bound_of = |anchor: Anchor| {
+    pub fn learn(&mut self, now: DeviceTime, terms: &Terms<'_>, age_us: u64) {
+        let bound_of = move |anchor: &Anchor| {
             let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
             Bound::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now)
         };
         let taught = self.bounds.last_chunk_mut::<TAUGHT>().expect("they are the last");
-        if taught.iter().zip(command.anchors()).any(|(bound, anchor)| bound.clock != anchor.clock) {
-            line_up(taught, command.anchors().map(bound_of));
+        if (0..TAUGHT).any(|place| terms.taught(place).is_some_and(|it| it.clock != taught[place].clock)) {
+            line_up(taught, (0..TAUGHT).filter_map(|place| terms.taught(place)).map(bound_of));
         }
-        for (bound, new) in taught.iter_mut().zip(command.anchors().map(bound_of)) {
+        for (place, bound) in taught.iter_mut().enumerate() {
+            let Some(new) = terms.taught(place).map(bound_of) else { break };
             let is_tighter = bound.is_tighter_than(Bound { clock: bound.clock, ..new });
             bound.offset = core::hint::select_unpredictable(is_tighter, bound.offset, new.offset);
         }
@@ -149,7 +150,7 @@ fn line_up(taught: &mut [Bound; TAUGHT], new: impl Iterator<Item = Bound>) {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{CommandHead, MAX_DATAGRAM, SigningKey};
+    use nordlicht_wire::{Command, CommandHead, MAX_DATAGRAM, SigningKey};
 
     use super::*;
 
@@ -158,8 +159,8 @@ mod tests {
         let anchors = named.map(|clock| Anchor { clock, issued: Mono(issued_us), slack_us: 500 });
         let (key, mut buffer) = (SigningKey::from_bytes(&[1; 32]), [0; MAX_DATAGRAM]);
         let signed = Command::sign(&CommandHead::default(), &anchors, &[], &[], &key, &mut buffer);
-        let (command, now) = (Command::parse(signed).unwrap(), DeviceTime(now_us));
-        clocks.date(now, &command).age_us.inspect(|&age_us| clocks.learn(now, &command, age_us))
+        let (terms, now) = (Terms::of(Command::parse(signed).unwrap()), DeviceTime(now_us));
+        clocks.date(now, &terms).age_us.inspect(|&age_us| clocks.learn(now, &terms, age_us))
     }
 
     #[test]

@@ -236,12 +236,12 @@ impl Orders {
 
     /// Takes into use the newest ticket that a command counts, and says whether any counts.
     #[cold]
-    fn count(&mut self, command: &Command<'_>, hold_until: DeviceTime, standing: &mut Standing) -> bool {
-        if let Some((ticket, is_newest)) = standing.tickets.use_counted(command, hold_until) {
+    fn count(&mut self, terms: &Terms<'_>, hold_until: DeviceTime, standing: &mut Standing) -> bool {
+        if let Some((ticket, is_newest)) = standing.tickets.use_counted(terms, hold_until) {
             (self.ticket, self.must_count) = (ticket, !is_newest);
         }
         self.order.shares = standing.tickets.shares(standing.headroom);
-        self.ticket.is_counted(command, hold_until)
+        self.ticket.is_counted(terms, hold_until)
     }
 
     #[cold]
@@ -301,14 +301,14 @@ impl Orders {
     ) -> Result<(), Ignored> {
         let (command, head) = (&terms.command, &terms.command.head);
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
-        let dated = self.clocks.date(now, command);
+        let dated = self.clocks.date(now, terms);
         self.unnamed_relays = !dated.relays & 0b11;
         // The fence can't stop a deposed controller until its successor is heard. Expiry covers that gap.
         let accept_us = drift::at_least(now.0.saturating_sub(self.fenced_since.0)).min(head.accept_us.into());
         let age_us = dated.age_us.filter(|&age_us| age_us < accept_us).ok_or(Ignored::Expired)?;
         let hold_us = u64::from(head.hold_ms.min(MAX_HOLD_MS)) * 1000;
         let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
-        self.clocks.learn(now, command, age_us);
+        self.clocks.learn(now, terms, age_us);
         let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
         if head.switch != Switch::Armed || self.stop_stamp >= head.switched.max(1) || self.is_held {
             on_switch(self.take_switch(head, &mut standing.stop));
@@ -319,8 +319,8 @@ impl Orders {
             self.drop_tickets(&mut standing.tickets);
             standing.tickets.asked_after = Some(now);
         }
-        let is_counted = !self.must_count && self.ticket.is_counted(command, hold_until)
-            || self.count(command, hold_until, standing);
+        let is_counted = !self.must_count && self.ticket.is_counted(terms, hold_until)
+            || self.count(terms, hold_until, standing);
         let order = &mut self.order;
         (order.held, order.frequency_mhz) = match order.held {
             _ if head.classes & CommandHead::HELD == 0 => (Held::No, head.frequency_mhz),

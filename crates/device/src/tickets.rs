@@ -1,8 +1,8 @@
 //! The receipts for a device's claims. It pushes only with watts that the command in force was sized for.
 
-use nordlicht_wire::{Command, FULL_ACTIVATION, Ticket, drift};
+use nordlicht_wire::{FULL_ACTIVATION, Ticket, drift};
 
-use crate::DeviceTime;
+use crate::{DeviceTime, Terms};
 
 /// A device that greets both relays twice while a count is on its way still has the tickets that it names.
 const KEPT: usize = 4;
@@ -24,8 +24,8 @@ pub(crate) struct Stub {
 
 impl Stub {
     #[inline(always)]
-    pub fn is_counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> bool {
-        hold_until < self.until && command.counts(self.roll, self.number)
+    pub fn is_counted(&self, terms: &Terms<'_>, hold_until: DeviceTime) -> bool {
+        hold_until < self.until && terms.counts(self.roll, self.number)
     }
 }
 
@@ -66,8 +66,8 @@ impl Tickets {
     }
 
     /// Takes into use the newest that a command counts. Returns it, and whether it is the newest of all.
-    pub fn use_counted(&mut self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Stub, bool)> {
-        let age = self.kept.iter().position(|kept| kept.stub.is_counted(command, hold_until))?;
+    pub fn use_counted(&mut self, terms: &Terms<'_>, hold_until: DeviceTime) -> Option<(Stub, bool)> {
+        let age = self.kept.iter().position(|kept| kept.stub.is_counted(terms, hold_until))?;
         self.worth = self.kept[age].worth;
         Some((self.kept[age].stub, age == 0))
     }

@@ -248,12 +248,7 @@ impl<'a> Command<'a> {
 
     #[inline(always)]
     pub fn anchors(&self) -> impl Iterator<Item = Anchor> + 'a {
-        self.anchors_from(0)
-    }
-
-    #[inline(always)]
-    pub fn anchors_from(&self, place: usize) -> impl Iterator<Item = Anchor> + 'a {
-        self.anchors.get(place..).unwrap_or_default().iter().map(Anchor::read)
+        self.anchors.iter().map(Anchor::read)
     }
 
     #[inline(always)]
@@ -280,7 +275,13 @@ impl<'a> Command<'a> {
     /// Whether it was sized for the claim that got the ticket with this roll and number.
     #[inline]
     pub fn counts(&self, roll: u32, number: u32) -> bool {
-        self.counted().any(|it| it.roll == roll && it.up_to >= number)
+        self.counted_up_to(roll) >= Some(number)
+    }
+
+    /// The highest number that counts in a roll.
+    #[inline]
+    pub fn counted_up_to(&self, roll: u32) -> Option<u32> {
+        self.counted().filter(|it| it.roll == roll).map(|it| it.up_to).max()
     }
 
     /// The activation for one feeder's devices, after boost and limits.

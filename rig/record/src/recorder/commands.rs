@@ -36,19 +36,15 @@ pub struct Commands {
     index: FxHashMap<Key, u32>,
     /// By region: the command last looked up. Devices apply one command in long runs.
     recent: Vec<Option<(CommandHead, u32)>>,
-    /// The changes since `changes_from`.
-    changes: FxHashMap<(RegionId, Option<i16>), i64>,
-    /// A run of like changes that is not yet among them: a region, from and to, and the devices.
-    run: ((RegionId, Option<i16>, Option<i16>), i64),
-    changes_from: Option<Micros>,
-    shifts: Vec<Shift>,
+    /// By step of [`SHIFT_STEP`], region and activation. A device's changes count at their own time, however late told.
+    shifts: FxHashMap<(Micros, RegionId, Option<i16>), i64>,
     reversions: FxHashMap<(Micros, FeederId, bool), u64>,
 }
 
 impl Commands {
     pub fn new(regions: RegionId, watches: &[Watch]) -> Self {
         let mut commands = Self { recent: vec![None; regions.into()], ..Self::default() };
-        watches.iter().for_each(|watch| commands.count(watch, 1));
+        watches.iter().for_each(|watch| commands.count(watch, 0, 1));
         commands
     }
 
@@ -57,38 +53,28 @@ impl Commands {
     }
 
     #[inline(always)]
-    fn activation(&self, watch: &Watch) -> Option<i16> {
+    pub fn activation(&self, watch: &Watch) -> Option<i16> {
         self.last(watch).filter(|_| watch.obedience.following).map(|command| command.activation)
     }
 
-    /// Adds a device to the owed ones on its activation, or with -1 removes it.
+    /// Adds devices to the owed ones on the activation of `watch`, or removes them.
     #[inline]
-    pub fn count(&mut self, watch: &Watch, change: i64) {
-        *self.changes.entry((watch.region, self.activation(watch))).or_default() += change;
+    pub fn count(&mut self, watch: &Watch, at: Micros, change: i64) {
+        *self.shifts.entry((at / SHIFT_STEP, watch.region, self.activation(watch))).or_default() += change;
     }
 
     #[inline(always)]
-    fn change(&mut self, watch: &mut Watch, last: u32, following: bool, devices: u32) {
-        let before = self.activation(watch);
+    fn change(&mut self, watch: &mut Watch, at: Micros, (last, following): (u32, bool), devices: u32) {
+        let before = *watch;
         (watch.obedience.last, watch.obedience.following) = (last, following);
-        let change = (watch.region, before, self.activation(watch));
-        if watch.timed() && change.1 != change.2 {
-            if self.run.0 != change {
-                self.end_run();
-            }
-            self.run = (change, self.run.1 + i64::from(devices));
+        if watch.timed() && self.activation(&before) != self.activation(watch) {
+            self.count(&before, at, -i64::from(devices));
+            self.count(watch, at, devices.into());
         }
     }
 
-    #[inline(never)]
-    fn end_run(&mut self) {
-        let ((region, from, to), devices) = std::mem::take(&mut self.run);
-        *self.changes.entry((region, from)).or_default() -= devices;
-        *self.changes.entry((region, to)).or_default() += devices;
-    }
-
-    pub fn release(&mut self, watch: &mut Watch) {
-        self.change(watch, watch.obedience.last, false, 1);
+    pub fn release(&mut self, watch: &mut Watch, at: Micros) {
+        self.change(watch, at, (watch.obedience.last, false), 1);
     }
 
     /// A device is seen to follow its last command.
@@ -105,7 +91,7 @@ impl Commands {
         let at = now.min(self.rows[watch.obedience.last as usize].last_followed_us + REVERSION_STEP);
         let key = (at / REVERSION_STEP * REVERSION_STEP, watch.feeder_id, watch.owed());
         *self.reversions.entry(key).or_default() += 1;
-        self.release(watch);
+        self.release(watch, now);
     }
 
     /// `watch` stands for so many devices.
@@ -129,7 +115,7 @@ impl Commands {
         command.last_applied_us = command.last_applied_us.max(now);
         command.last_followed_us = command.last_followed_us.max(now);
         watch.obedience.order = applied.order;
-        self.change(watch, index, true, devices);
+        self.change(watch, now, (index, true), devices);
     }
 
     #[inline(never)]
@@ -158,28 +144,17 @@ impl Commands {
         index
     }
 
-    pub fn tick(&mut self, now: Micros) {
-        let from = *self.changes_from.get_or_insert(now);
-        if now - from >= SHIFT_STEP {
-            self.flush(from.midpoint(now));
-            self.changes_from = Some(now);
-        }
-    }
-
-    fn flush(&mut self, at_us: Micros) {
-        self.end_run();
-        let changes = self.changes.drain().filter(|(_, change)| *change != 0);
-        self.shifts.extend(changes.map(|((region, activation), change)| Shift {
-            at_us,
-            region,
-            activation,
-            change,
-        }));
-    }
-
-    pub fn finish(mut self, part: &mut Part) {
-        self.flush(self.changes_from.unwrap_or(part.summary.ended_us));
-        part.shifts = self.shifts;
+    pub fn finish(self, part: &mut Part) {
+        let shift = |((step, region, activation), change)| {
+            (change != 0).then_some(Shift {
+                at_us: step * SHIFT_STEP + SHIFT_STEP / 2,
+                region,
+                activation,
+                change,
+            })
+        };
+        part.shifts = self.shifts.into_iter().filter_map(shift).collect();
+        part.shifts.sort_unstable_by_key(|row| (row.at_us, row.region, row.activation));
         part.commands = self.rows;
         let row = |((at_us, feeder, owed), devices)| Reversion { at_us, feeder, owed, devices };
         part.reversions = self.reversions.into_iter().map(row).collect();

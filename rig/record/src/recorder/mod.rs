@@ -22,7 +22,7 @@ use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::readings::{Clock, Readings};
 use self::steps::Steps;
-use self::streak::Streak;
+use self::streak::Streaks;
 use self::truth::Census;
 pub use self::truth::Truth;
 use self::wrong_way::WrongWays;
@@ -76,7 +76,7 @@ pub struct Sample {
 }
 
 pub struct Applied<'a> {
-    /// The real time, as given to the device.
+    /// The time that the device was given. The recorder may be told up to 2 s later.
     pub now_us: u64,
     /// When the command reached the simulator's socket.
     pub received_us: u64,
@@ -131,7 +131,7 @@ pub struct Recorder {
     devices: Vec<Watched>,
     watches: Vec<Watch>,
     clocks: Vec<Clock>,
-    streak: Option<Streak>,
+    streaks: Streaks,
     readings: Readings,
     commands: Commands,
     steps: Steps,
@@ -181,7 +181,7 @@ impl Recorder {
             clocks: watches.iter().map(|_| Clock::default()).collect(),
             watches,
             devices: setup.devices,
-            streak: None,
+            streaks: Streaks::default(),
             lag: Histogram::default(),
             graces: VecDeque::new(),
             heard: vec![None; setup.regions.into()],
@@ -220,11 +220,15 @@ impl Recorder {
         self.lag = Histogram::default();
     }
 
+    /// The devices that [`Self::tick`] would look at. First tell it all that they have done until then.
+    pub fn owed_again(&self, now_us: u64) -> impl Iterator<Item = u32> {
+        self.graces.iter().take_while(move |(due, _)| *due <= now_us as Micros).map(|&(_, device)| device)
+    }
+
     /// Call it about every millisecond. `follows` says whether a device is following a command now.
     pub fn tick(&mut self, now_us: u64, follows: impl Fn(usize) -> bool) {
         let now = now_us as Micros;
-        self.end_streak();
-        self.commands.tick(now);
+        self.end_streaks();
         while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
             // A fall that was seen only at its next sample would count against the time in which it is owed.
             self.observe(device as usize, now, follows(device as usize));
@@ -261,7 +265,7 @@ impl Recorder {
 
     /// The true frequency steps. Call it when that is due, before any sample scheduled from then on.
     pub fn step(&mut self, at_us: u64, region: RegionId, before_hz: f64, after_hz: f64) {
-        self.end_streak();
+        self.end_streaks();
         self.steps.open(at_us as Micros, region, before_hz, after_hz);
     }
 
@@ -330,7 +334,7 @@ impl Recorder {
 
     /// The device lost power, and with it its command. This does not replace [`Recorder::disturb`].
     pub fn powered_off(&mut self, device: usize, now_us: u64) {
-        self.commands.release(&mut self.watches[device]);
+        self.commands.release(&mut self.watches[device], now_us as Micros);
         self.acts(device, now_us, 0);
         self.trace(device, now_us as Micros, Happening::Off);
     }
@@ -376,7 +380,7 @@ impl Recorder {
     }
 
     pub fn into_part(mut self, now_us: u64) -> Part {
-        self.end_streak();
+        self.end_streaks();
         let mut part = self.part;
         part.summary.ended_us = now_us as Micros;
         part.heard.extend(self.heard.into_iter().flatten());
@@ -397,7 +401,7 @@ impl Recorder {
         change(watch);
         if watch.timed() != was_timed {
             let change = if was_timed { -1 } else { 1 };
-            self.commands.count(watch, change);
+            self.commands.count(watch, now, change);
             self.steps.count((watch, &self.devices[device]), change);
             self.steps.excuse(watch, now);
         }
@@ -417,7 +421,7 @@ impl Recorder {
 
     #[cold]
     fn revert(&mut self, device: usize, now: Micros) {
-        self.end_streak();
+        self.end_streaks();
         self.commands.revert(&mut self.watches[device], now);
         self.part.summary.reverted += 1;
         self.wrong_ways.acts(device, now, 0);

@@ -1,16 +1,19 @@
 //! Times every owed device's answer to each step of the true frequency.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::FxHashMap;
 
 use super::{Watch, Watched};
 use crate::devices::{Answer, Response, Step, Trip};
-use crate::{Law, MILLISECOND, Micros, Part, law};
+use crate::{Law, MILLISECOND, Micros, Part, SECOND, law};
 
 /// A step is watched until the region's next edge, and at least this long.
 const LEAST_WATCH: Micros = 500 * MILLISECOND;
+/// An edge is kept for this long after it has closed, for the answers that were given in time and are told later.
+const TOLD_WITHIN: Micros = 3 * SECOND;
 const FINE: Micros = 100;
 
 /// An edge whose answers are still being timed.
@@ -23,8 +26,8 @@ struct Open {
     before: f64,
     after: f64,
     at: Micros,
-    /// Known once the region's next edge has come.
-    closes: Option<Micros>,
+    /// The latest time until the region's next edge has come.
+    closes: Micros,
 }
 
 /// The devices of one region that are owed commands.
@@ -108,14 +111,14 @@ impl Steps {
         }
         let open = &mut self.open[usize::from(region)];
         if let Some(previous) = open.last_mut() {
-            previous.closes = Some(at.max(previous.at + LEAST_WATCH) + self.meter_delay);
+            previous.closes = at.max(previous.at + LEAST_WATCH) + self.meter_delay;
         }
         if open.len() == u32::BITS as usize {
             open.remove(0);
         }
         let bit = 1 << open.iter().fold(0u32, |used, edge| used | edge.bit).trailing_ones();
         let (before, after) = (law.activation(before_hz), law.activation(after_hz));
-        open.push(Open { step, number: self.edges, bit, before, after, at, closes: None });
+        open.push(Open { step, number: self.edges, bit, before, after, at, closes: Micros::MAX });
         self.answers[step].owed = self.owed[usize::from(region)].clone();
         (self.edges, self.timed_until) = (self.edges + 1, Micros::MAX);
     }
@@ -133,9 +136,9 @@ impl Steps {
     pub fn tick(&mut self, now: Micros) {
         self.timed_until = Micros::MIN;
         for (open, _) in self.open.iter_mut().zip(&self.owed).filter(|(_, owed)| !owed.by_feeder.is_empty()) {
-            open.retain(|edge| edge.closes.is_none_or(|closes| now < closes));
-            let arrivals =
-                open.iter().map(|edge| self.rows[edge.step].first_arrival_us.unwrap_or(Micros::MAX));
+            open.retain(|edge| now - TOLD_WITHIN < edge.closes);
+            let watched = open.iter().filter(|edge| now < edge.closes);
+            let arrivals = watched.map(|edge| self.rows[edge.step].first_arrival_us.unwrap_or(Micros::MAX));
             self.timed_until = arrivals.fold(self.timed_until, Micros::max);
         }
     }
@@ -146,8 +149,9 @@ impl Steps {
             return;
         }
         let earliest = |known: Option<Micros>, new: Micros| Some(known.map_or(new, |known| known.min(new)));
-        for edge in
-            self.open[usize::from(region)].iter().filter(|edge| scheduled >= edge.at + self.meter_delay)
+        for edge in self.open[usize::from(region)]
+            .iter()
+            .filter(|edge| (edge.at + self.meter_delay..edge.closes).contains(&scheduled))
         {
             let row = &mut self.rows[edge.step];
             row.first_sample_us = earliest(row.first_sample_us, scheduled);
@@ -160,6 +164,14 @@ impl Steps {
     /// Whether the device may have an edge to answer.
     pub fn may_owe(&self, watch: &Watch) -> bool {
         watch.pending != 0 || watch.edges_seen != self.edges
+    }
+
+    /// The times around `now` in which none of a region's edges begins or closes.
+    pub fn unchanged_around(&self, region: RegionId, now: Micros) -> Range<Micros> {
+        let changes = self.open[usize::from(region)].iter().flat_map(|edge| [edge.at, edge.closes]);
+        changes.fold(Micros::MIN..Micros::MAX, |Range { start, end }, at| {
+            if at <= now { start.max(at)..end } else { start..end.min(at) }
+        })
     }
 
     pub fn applied(&mut self, watch: &mut Watch, now: Micros, activation: i16, devices: u32) {
@@ -183,7 +195,8 @@ impl Steps {
     ) {
         self.catch_up(watch);
         let mut pending = 0;
-        for edge in self.open[usize::from(watch.region)].iter().filter(|edge| watch.pending & edge.bit != 0) {
+        let open = self.open[usize::from(watch.region)].iter();
+        for edge in open.filter(|edge| watch.pending & edge.bit != 0 && now < edge.closes) {
             if now >= edge.at && answers(edge) {
                 let after = ((now - edge.at) as u64).div_ceil(FINE as u64) as u32;
                 self.answers[edge.step].give((watch.feeder_id, answer, after), devices);

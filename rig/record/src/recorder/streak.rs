@@ -1,6 +1,8 @@
-//! Counts together the devices that apply one command in the same way, one after another.
+//! Counts together the devices that apply one command in the same way.
 //!
 //! Most of a feeder's devices have the same past. The first is recorded in full, and stands for those that follow.
+
+use std::ops::Range;
 
 use nordlicht_wire::CommandHead;
 
@@ -8,18 +10,38 @@ use super::{Applied, Recorder, Watch};
 use crate::Micros;
 use crate::devices::Happening;
 
-pub(super) struct Streak {
+/// Enough for a command and its repeat, and for the devices that have lost the one before either.
+const OPEN: usize = 4;
+
+struct Streak {
+    /// Both are without the device's order.
     before: Watch,
     after: Watch,
+    id: u32,
+    /// Only devices that apply the command in this time are alike.
+    within: Range<Micros>,
     head: CommandHead,
     received_us: u64,
-    id: u32,
-    order: i16,
-    /// They may be answering an edge, so only those that apply it at the same time are alike.
+    /// Whether they may answer an edge or change their activation, so that each one's time counts.
     is_timed: bool,
-    earliest_us: u64,
-    latest_us: u64,
-    followers: u32,
+    /// When each follower applied it.
+    times_us: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Streaks {
+    /// The newest is first.
+    open: Vec<Streak>,
+    /// Empty ones for `times_us`.
+    spare: Vec<Vec<u64>>,
+}
+
+impl Watch {
+    #[inline(always)]
+    fn with_order(mut self, order: i16) -> Self {
+        self.obedience.order = order;
+        self
+    }
 }
 
 impl Recorder {
@@ -27,55 +49,72 @@ impl Recorder {
     #[inline(always)]
     pub fn applied(&mut self, device: usize, applied: Applied<'_>) {
         let watch = &mut self.watches[device];
-        if let Some(streak) = &mut self.streak
-            && (streak.id, streak.order, true) == (applied.id, applied.order, applied.was_following)
-            && streak.before == *watch
-            && (!streak.is_timed || streak.latest_us == applied.now_us)
-        {
-            (*watch, streak.followers) = (streak.after, streak.followers + 1);
-            streak.earliest_us = streak.earliest_us.min(applied.now_us);
-            streak.latest_us = streak.latest_us.max(applied.now_us);
-        } else {
-            self.begin_streak(device, Applied { ..applied });
+        for streak in &mut self.streaks.open {
+            if (streak.id == applied.id) & applied.was_following
+                && streak.before == watch.with_order(0)
+                && streak.within.contains(&(applied.now_us as Micros))
+            {
+                *watch = streak.after.with_order(applied.order);
+                return streak.times_us.push(applied.now_us);
+            }
         }
+        self.begin_streak(device, Applied { ..applied });
     }
 
     #[cold]
     fn begin_streak(&mut self, device: usize, applied: Applied<'_>) {
-        self.end_streak();
-        let Applied { now_us, received_us, id, head: &head, order, was_following } = applied;
-        let (now, before) = (now_us as Micros, self.watches[device]);
+        let Applied { now_us, received_us, id, head: &head, was_following, .. } = applied;
+        let (now, before) = (now_us as Micros, self.watches[device].with_order(0));
         self.observe(device, now, was_following);
         let after = self.count_applied(self.watches[device], &applied, 1);
         self.watches[device] = after;
         self.trace(device, now, Happening::Applied);
-        let (is_timed, earliest_us, latest_us) = (self.steps.may_owe(&before), now_us, now_us);
-        let streak = Streak {
-            before,
-            after,
-            head,
-            received_us,
-            id,
-            order,
-            is_timed,
-            earliest_us,
-            latest_us,
-            followers: 0,
-        };
-        self.streak = (was_following && !before.traced).then_some(streak);
+        if !was_following || before.traced {
+            return;
+        }
+        self.end_streaks_beyond(OPEN - 1);
+        let is_timed =
+            self.steps.may_owe(&before) || self.commands.activation(&before) != Some(head.response);
+        let (within, times_us) =
+            (self.steps.unchanged_around(before.region, now), self.streaks.spare.pop().unwrap_or_default());
+        self.streaks
+            .open
+            .insert(0, Streak { before, after, id, within, head, received_us, is_timed, times_us });
     }
 
-    /// Call it before an edge opens or closes, and before a command's row is read.
-    pub(super) fn end_streak(&mut self) {
-        let Some(streak) = self.streak.take().filter(|streak| streak.followers > 0) else { return };
-        let Streak { before, ref head, received_us, id, order, .. } = streak;
-        self.commands.followed(&before, streak.latest_us as Micros);
-        for (now_us, devices) in [(streak.earliest_us, 0), (streak.latest_us, streak.followers)] {
-            self.count_applied(
-                before,
-                &Applied { now_us, received_us, id, head, order, was_following: true },
-                devices,
-            );
+    /// Call it before an edge opens or is forgotten, and before a command's row is read.
+    pub(super) fn end_streaks(&mut self) {
+        self.end_streaks_beyond(0);
+    }
+
+    fn end_streaks_beyond(&mut self, kept: usize) {
+        while self.streaks.open.len() > kept
+            && let Some(mut streak) = self.streaks.open.pop()
+        {
+            self.count_followers(&mut streak);
+            streak.times_us.clear();
+            self.streaks.spare.push(streak.times_us);
+        }
+    }
+
+    fn count_followers(&mut self, streak: &mut Streak) {
+        let Streak { before, ref head, received_us, id, is_timed, ref mut times_us, .. } = *streak;
+        if times_us.is_empty() {
+            return;
+        }
+        let (earliest_us, latest_us) =
+            times_us.iter().fold((u64::MAX, 0), |(a, b), &at| (a.min(at), b.max(at)));
+        self.commands.followed(&before, latest_us as Micros);
+        let mut count = |now_us, devices: usize| {
+            let applied = Applied { now_us, received_us, id, head, order: 0, was_following: true };
+            self.count_applied(before, &applied, devices as u32);
+        };
+        if is_timed {
+            times_us.sort_unstable();
+            times_us.chunk_by(u64::eq).for_each(|same| count(same[0], same.len()));
+        } else {
+            count(earliest_us, 0);
+            count(latest_us, times_us.len());
         }
     }
 
@@ -100,15 +139,14 @@ mod tests {
     /// A command's sequence, the devices that apply it, the time between two, and what happens first.
     type Round = (u64, u16, u64, u8);
 
-    /// With an id for each call, there is no streak.
-    fn record(rounds: &[Round], ids_differ: bool) -> Vec<String> {
+    fn recorder() -> Recorder {
         let watched = |index| Watched {
             seat: Seat { feeder: index as u16 / 12, index },
             zone: 0,
             trip_us: 0,
             settling_ms: 0,
         };
-        let mut recorder = Recorder::new(Setup {
+        Recorder::new(Setup {
             name: String::new(),
             host: String::new(),
             seed: 1,
@@ -118,33 +156,106 @@ mod tests {
             zones: 1,
             meter_delay_us: 0,
             devices: (0..16).map(watched).collect(),
-        });
+        })
+    }
+
+    fn head(seq: u64) -> CommandHead {
+        let fence = Fence { epoch: Epoch(1), seq };
+        CommandHead { fence, response: seq as i16 % 2 * 1000, ..CommandHead::default() }
+    }
+
+    /// With an id for each call, there is no streak.
+    fn record(rounds: &[Round], ids_differ: bool) -> Vec<String> {
+        let mut recorder = recorder();
         for (round, &(seq, devices, gap_us, first)) in (1..).zip(rounds) {
             let received_us = round * 300_000;
             match first {
-                0 => recorder.step(received_us, 0, 50.0, 49.7),
+                0 => recorder.step(received_us + 5000, 0, 50.0, 49.7),
                 1 => recorder.tick(received_us, |_| true),
                 2 => recorder.disturb(seq as usize, received_us, false),
                 _ => {}
             }
-            let fence = Fence { epoch: Epoch(1), seq };
-            let head = &CommandHead { fence, response: seq as i16 % 2 * 1000, ..CommandHead::default() };
+            let head = &head(seq);
             for device in (0..16).filter(|device| devices >> device & 1 != 0) {
                 let (now_us, id) =
                     (received_us + gap_us * (device * 7 % 16), 16 * round + device * u64::from(ids_differ));
                 let was_following = first != 3 || device % 3 != 2;
                 recorder.applied(
                     device as usize,
-                    Applied { now_us, received_us, id: id as u32, head, order: 0, was_following },
+                    Applied {
+                        now_us,
+                        received_us,
+                        id: id as u32,
+                        head,
+                        order: device as i16 % 3,
+                        was_following,
+                    },
                 );
             }
         }
+        rows(recorder)
+    }
+
+    fn rows(recorder: Recorder) -> Vec<String> {
         let part = recorder.into_part(1 << 40);
-        let mut rows = vec![format!("{:?}", (part.summary, part.commands, part.reversions, part.events))];
+        let mut rows = vec![format!("{:?}", (part.summary, part.reversions))];
+        rows.extend(part.commands.iter().map(|row| format!("{row:?}")));
+        rows.extend(part.events.iter().map(|row| format!("{row:?}")));
         rows.extend(part.shifts.iter().map(|row| format!("{row:?}")));
         rows.extend(part.responses.iter().map(|row| format!("{row:?}")));
         rows.sort();
         rows
+    }
+
+    /// When a device applies a command, and its sequence.
+    type Stamp = (u64, usize, u64);
+
+    /// The record of steps at these times, if each device's commands are told only at every so many milliseconds.
+    fn told_every(ms: u64, steps_ms: &[u64], stamps: &[Stamp]) -> Vec<String> {
+        let (mut recorder, mut untold) = (recorder(), stamps.to_vec());
+        untold.sort_unstable();
+        for now_ms in 0..2500 {
+            if let Some(step) = steps_ms.iter().position(|&at_ms| at_ms == now_ms) {
+                let hz = |step: usize| [50.0, 49.7][step % 2];
+                recorder.step(1000 * now_ms, 0, hz(step), hz(step + 1));
+            }
+            let is_told = |&mut (at_us, device, _): &mut Stamp| {
+                at_us < 1000 * now_ms && (now_ms + 13 * device as u64).is_multiple_of(ms)
+            };
+            for (now_us, device, seq) in untold.extract_if(.., is_told) {
+                let (head, id) = (&head(seq), seq as u32);
+                recorder.applied(
+                    device,
+                    Applied { now_us, received_us: 0, id, head, order: 0, was_following: true },
+                );
+            }
+            recorder.tick(1000 * now_ms, |_| true);
+        }
+        assert_eq!(untold, []);
+        rows(recorder)
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            cases: 64,
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
+
+        #[test]
+        fn commands_that_are_told_late_give_the_same_record(
+            steps_ms in vec(0..1500u64, 1..5),
+            sent in vec((0..2000u64, vec(0..40u64, 16)), 1..20),
+        ) {
+            let (mut steps_ms, mut sent) = (steps_ms, sent);
+            steps_ms.sort_unstable();
+            sent.sort_unstable();
+            let copies = |(seq, (sent_ms, trips_ms)): (u64, (u64, Vec<u64>))| {
+                trips_ms.into_iter().enumerate().map(move |(device, ms)| (1000 * (sent_ms + ms), device, seq))
+            };
+            let stamps = Vec::from_iter((1..).zip(sent).flat_map(copies));
+            assert_eq!(told_every(1, &steps_ms, &stamps), told_every(240, &steps_ms, &stamps));
+        }
     }
 
     proptest::proptest! {
