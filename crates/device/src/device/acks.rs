@@ -10,7 +10,7 @@ use nordlicht_wire::{Ack, Refusal, Stretch, Summary, Verdict, Window};
 
 use super::{Contacts, Device, LOST_MS, Way};
 use crate::backlog::{Status, first_from};
-use crate::{Backlog, DeviceTime, Event, Host};
+use crate::{Backlog, DeviceTime, Event};
 
 /// After a carried reading is refused, the next waits so long.
 const CARRY_AGAIN_MS: u64 = 60_000;
@@ -48,8 +48,11 @@ struct Covered {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
+    /// [`Self::receive`] for an ack that has been opened with the present [`Self::telemetry_key`]. A host of many devices
+    /// is faster if it opens several at once. `note` is its [`crate::Host::note`].
     #[inline(always)]
-    pub(super) fn on_ack(&mut self, now: DeviceTime, ack: &Ack, host: &mut impl Host) {
+    pub fn on_ack(&mut self, now: DeviceTime, ack: &Ack, mut note: impl FnMut(Event)) {
+        let note = &mut note;
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
@@ -57,13 +60,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let (named, mut newest_ms) = (self.covered(ack.first..ack.end(), names), None);
         if named.fingerprint == ack.fingerprint {
             newest_ms = if ack.verdict == Verdict::Saved && named.news == named.places.end {
-                self.save_oldest(&named, host)
+                self.save_oldest(&named, note)
             } else {
-                self.settle(now, named.places, names, ack.verdict, host)
+                self.settle(now, named.places, names, ack.verdict, note)
             };
         }
         for summary in ack.summaries.iter().filter(|summary| summary.windows != 0) {
-            let settled_ms = self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, host);
+            let settled_ms = self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, note);
             self.missed_acks |= settled_ms.is_some();
             newest_ms = newest_ms.max(settled_ms);
         }
@@ -85,14 +88,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         stretch: Stretch,
         summary: &Summary,
         settled_ms: Option<u64>,
-        host: &mut impl Host,
+        note: &mut impl FnMut(Event),
     ) -> Option<u64> {
         let covers = |window, slot| summary.covers(window, slot);
         let held = self.covered(stretch.windows(), covers);
         let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
         if held.news > 0 {
             let is_own = beyond == self.gone.of(stretch);
-            return if is_own { self.settle(now, held.places, covers, Verdict::Saved, host) } else { None };
+            return if is_own { self.settle(now, held.places, covers, Verdict::Saved, note) } else { None };
         }
         // This is how it learns of the readings from before its boot, and of any that it gave up on.
         if settled_ms.is_some() && self.gone.is_of(stretch) {
@@ -118,7 +121,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     /// [`Self::settle`] in one pass, for the usual ack, which saves the oldest readings and leaves no gap.
     #[inline(always)]
-    fn save_oldest(&mut self, saved: &Covered, host: &mut impl Host) -> Option<u64> {
+    fn save_oldest(&mut self, saved: &Covered, note: &mut impl FnMut(Event)) -> Option<u64> {
         let newest_ms = self.backlog.at(saved.news.checked_sub(1)?).time_ms();
         let stretch = Stretch::of(Window::of_ms(newest_ms));
         let mut fingerprint = self.gone.of(stretch).wrapping_add(saved.fingerprint);
@@ -128,7 +131,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 fingerprint = fingerprint.wrapping_sub(held.print());
             }
             self.backlog.drop_oldest();
-            host.note(Event::Acked(self.reading(&held)));
+            note(Event::Acked(self.reading(&held)));
         }
         (self.gone, self.unseated) = (Gone { stretch: stretch.0 as u8, fingerprint }, false);
         self.drop_settled();
@@ -143,7 +146,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         places: Range<usize>,
         covers: impl Fn(Window, u8) -> bool,
         verdict: Verdict,
-        host: &mut impl Host,
+        note: &mut impl FnMut(Event),
     ) -> Option<u64> {
         let mut newest_ms = None;
         for index in places {
@@ -155,11 +158,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             let status = match verdict {
                 Verdict::Saved => {
                     self.unseated = false;
-                    host.note(Event::Acked(self.reading(&held)));
+                    note(Event::Acked(self.reading(&held)));
                     Status::Saved
                 }
                 Verdict::Refused(refusal) => {
-                    host.note(Event::Refused(self.reading(&held), refusal));
+                    note(Event::Refused(self.reading(&held), refusal));
                     self.unseated |= refusal == Refusal::NotEnrolled;
                     if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
                         self.ask_again(now, LOST_MS);

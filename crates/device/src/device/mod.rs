@@ -231,6 +231,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.synced.then(|| (self.seat, self.to_gateway(&self.contacts().owner)))
     }
 
+    /// Only a key list changes it.
+    #[inline]
+    pub fn telemetry_key(&self) -> &Key {
+        &self.telemetry_key
+    }
+
     pub fn backlog(&self) -> &B {
         &self.backlog
     }
@@ -306,7 +312,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub fn receive_ack(&mut self, now: DeviceTime, frame: &[u8], host: &mut impl Host) {
         match Ack::open(frame, &self.telemetry_key) {
-            Ok(ack) => self.on_ack(now, &ack, host),
+            Ok(ack) => self.on_ack(now, &ack, |event| host.note(event)),
             Err(rejected) => host.note(Event::Rejected(rejected)),
         }
     }

@@ -7,6 +7,7 @@
 mod commands;
 mod histogram;
 mod readings;
+mod samples;
 mod steps;
 mod streak;
 mod truth;
@@ -16,23 +17,23 @@ mod wrong_way;
 use std::collections::VecDeque;
 use std::path::Path;
 
-use nordlicht_wire::{CommandHead, FeederId, Reading, RegionId, Seat};
+use nordlicht_wire::{CommandHead, FeederId, RegionId, Seat};
 
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
+pub use self::readings::Settling;
 use self::readings::{Clock, Readings};
+pub use self::samples::Sample;
 use self::steps::Steps;
 use self::streak::Streaks;
 use self::truth::Census;
 pub use self::truth::Truth;
 use self::wrong_way::WrongWays;
 use crate::devices::{Event, Happening, Heard, Offered, Wait};
-use crate::{Error, Law, MILLISECOND, Micros, Outcome, Part, SECOND, is_traced};
+use crate::{Error, Law, MILLISECOND, Micros, Part, SECOND, is_traced};
 
 /// How long after a disturbance a device is owed commands again.
 const GRACE: Micros = 2 * SECOND;
-/// A longer gap between a region's samples ends a stretch of [`Heard`].
-const SILENCE: Micros = 250 * MILLISECOND;
 /// Lag is rounded up to this, which keeps its usual bars in a few cache lines.
 const LAG_STEP: Micros = 25;
 const OFFERED_STEP: Micros = 100 * MILLISECOND;
@@ -63,16 +64,6 @@ pub struct Watched {
     pub trip_us: u32,
     /// Its meter's `average_ms` and `update_ms` together.
     pub settling_ms: u32,
-}
-
-pub struct Sample {
-    pub scheduled_us: u64,
-    pub now_us: u64,
-    /// False if the meter is stuck or its frames are garbled.
-    pub honest: bool,
-    /// When its first sending will have crossed the device's link, or `None` if it is lost or held back.
-    pub arrives_us: Option<u64>,
-    pub true_power_w: i32,
 }
 
 pub struct Applied<'a> {
@@ -269,55 +260,10 @@ impl Recorder {
         self.steps.open(at_us as Micros, region, before_hz, after_hz);
     }
 
-    /// A device took a reading. Its state must say truly whether the device is following a command.
+    /// From now on, readings leave a device, or are still there at the end. Settle each reading exactly once.
     #[inline(always)]
-    pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
-        let (scheduled, now) = (sample.scheduled_us as Micros, sample.now_us as Micros);
-        self.observe(device, scheduled, reading.values.state.holds_command());
-        let (watch, counted) = (&self.watches[device], scheduled >= self.zero);
-        self.readings.sampled(
-            (watch, &mut self.clocks[device]),
-            reading,
-            scheduled,
-            counted,
-            sample.true_power_w,
-        );
-        if counted {
-            self.lag.add(now - scheduled, 1);
-        }
-        let region = watch.region;
-        let sound = sample.honest && !watch.apart;
-        if sound {
-            self.steps.sampled(region, scheduled, sample.arrives_us.map(|at| at as Micros));
-        }
-        if sample.arrives_us.is_some() {
-            if counted && reading.values.is_valid() {
-                let eighths = reading.head.interval.eighths();
-                self.census.heard(region, (self.zero, scheduled), sound, eighths);
-            }
-            match &mut self.heard[usize::from(region)] {
-                Some(heard) if scheduled - heard.until_us <= SILENCE => {
-                    heard.from_us = heard.from_us.min(scheduled);
-                    heard.until_us = heard.until_us.max(scheduled);
-                }
-                heard => self.part.heard.extend(heard.replace(Heard {
-                    region,
-                    from_us: scheduled,
-                    until_us: scheduled,
-                })),
-            }
-        }
-    }
-
-    /// A reading left its device, or is still there at the end. Call it exactly once for each reading.
-    #[inline(always)]
-    pub fn settled(&mut self, device: usize, now_us: u64, reading: &Reading, outcome: Outcome) {
-        self.readings.settled(
-            (&self.watches[device], &self.clocks[device]),
-            (self.zero, now_us as Micros),
-            reading,
-            outcome,
-        );
+    pub fn settling(&mut self, device: usize, now_us: u64) -> Settling<'_> {
+        self.readings.settling((&self.watches[device], &self.clocks[device]), self.zero, now_us as Micros)
     }
 
     /// From `at_us` on, the device acts on this frequency order: the droop's response in its command, or 0 if it

@@ -1,10 +1,10 @@
 //! Counts every reading, and lists those that the judge must see one by one.
 
-use nordlicht_wire::{Class, FULL_ACTIVATION, HORIZON_WINDOWS, Reading, WINDOW_MS};
+use nordlicht_wire::{HORIZON_WINDOWS, Reading, WINDOW_MS};
 
 use super::Watch;
 use super::histogram::Histogram;
-use super::windows::Windows;
+use super::windows::{Outcomes, Windows};
 use crate::devices::{Listed, Overdue, Summary, Wait};
 use crate::{MILLISECOND, Micros, Outcome, Part, SECOND};
 
@@ -12,12 +12,12 @@ use crate::{MILLISECOND, Micros, Outcome, Part, SECOND};
 const MAX_UNACKED_LISTED: usize = 1_000_000;
 /// A drill that ends with readings held has failed anyway, and may hold hundreds of millions.
 const MAX_HELD_LISTED: usize = 100_000;
-const ACK_WAITS: usize = 512;
 const OVERDUE: Micros = 2 * SECOND;
 /// A reading may rightly be refused from a second before the horizon, as clocks and links differ.
 const SURELY_IN_TIME: Micros = (HORIZON_WINDOWS * WINDOW_MS) as Micros * MILLISECOND - SECOND;
 
 /// What links a device's timestamps to the host's clock.
+#[derive(Clone, Copy)]
 pub struct Clock {
     /// Host time minus the device's cluster time, at its last valid sample.
     skew: Micros,
@@ -31,111 +31,112 @@ impl Default for Clock {
     }
 }
 
+impl Clock {
+    /// The device took a reading with this timestamp `at` a time. Says whether it counts as one from time 0 on.
+    #[inline(always)]
+    pub fn sampled(&mut self, time_ms: u64, at: Micros, zero: Micros) -> bool {
+        self.skew = at - time_ms as Micros * MILLISECOND;
+        // A correction of its clock may schedule a sample before the last one.
+        if time_ms < self.counted_from_ms && at >= zero {
+            self.counted_from_ms = time_ms;
+        }
+        time_ms >= self.counted_from_ms
+    }
+}
+
 #[derive(Default)]
 pub struct Readings {
     pub windows: Windows,
+    pub sampled: u64,
+    settled: Settled,
+}
+
+/// What is kept of the readings' outcomes beside their windows' sums.
+#[derive(Default)]
+struct Settled {
     listed: Vec<Listed>,
     unacked_listed: usize,
     acks: Histogram,
-    /// Waits that have yet to be added to `acks`. One at a time, each would miss the cache.
-    ack_waits: Vec<u32>,
     acks_by_step: Vec<u64>,
-    sampled: u64,
     acked: u64,
     refused: u64,
     overdue: Vec<Overdue>,
 }
 
-impl Readings {
-    pub fn new(feeders: usize) -> Self {
-        Self { windows: Windows::new(feeders), ..Self::default() }
-    }
+/// Takes the readings that leave one device at one time.
+pub struct Settling<'a> {
+    windows: Outcomes<'a>,
+    all: &'a mut Settled,
+    clock: Clock,
+    traced: bool,
+    zero: Micros,
+    now: Micros,
+    /// All acks so far, those of the warm-up's readings too.
+    acks: u64,
+}
 
+impl Settling<'_> {
     #[inline(always)]
-    pub fn sampled(
-        &mut self,
-        (watch, clock): (&Watch, &mut Clock),
-        reading: &Reading,
-        at: Micros,
-        counted: bool,
-        true_w: i32,
-    ) {
-        let head = &reading.head;
-        clock.skew = at - head.time_ms as Micros * MILLISECOND;
-        // A correction of its clock may schedule a sample before the last one.
-        if counted || head.time_ms >= clock.counted_from_ms {
-            self.sampled += 1;
-            clock.counted_from_ms = clock.counted_from_ms.min(head.time_ms);
-        }
-        let state = reading.values.state;
-        let battery = watch.owed() & (state.class() == Class::Battery);
-        let order = watch.obedience.order * i16::from(battery & state.holds_command());
-        let start = at - Micros::from(head.offset_ms()) * MILLISECOND;
-        let sums = self.windows.sampled(watch.feeder, reading, start);
-        sums.load_watt_eighths += i64::from(true_w) * i64::from(head.interval.eighths());
-        sums.batteries += u32::from(battery);
-        sums.batteries_full_up += u32::from(order == FULL_ACTIVATION);
-        sums.batteries_full_down += u32::from(order == -FULL_ACTIVATION);
-    }
-
-    #[inline(always)]
-    pub fn settled(
-        &mut self,
-        (watch, clock): (&Watch, &Clock),
-        (zero, now): (Micros, Micros),
-        reading: &Reading,
-        outcome: Outcome,
-    ) {
+    pub fn add(&mut self, reading: &Reading, outcome: Outcome) {
+        let Self { windows, all, clock, now, .. } = self;
         let sampled_us = reading.head.time_ms as Micros * MILLISECOND + clock.skew;
-        let age = now - sampled_us;
+        let age = *now - sampled_us;
         let counted = reading.head.time_ms >= clock.counted_from_ms;
         if age > OVERDUE && outcome != Outcome::Unreachable {
-            self.note_overdue(sampled_us + OVERDUE, now);
+            all.note_overdue(sampled_us + OVERDUE, *now);
         }
         match outcome {
             Outcome::Acked => {
-                self.windows.acked(watch.feeder, reading, now, age);
-                if now >= zero {
-                    let step = (now - zero) as usize / Summary::STEP as usize;
-                    if step >= self.acks_by_step.len() {
-                        self.acks_by_step.resize(step + 1, 0);
-                    }
-                    self.acks_by_step[step] += 1;
-                }
+                windows.acked(reading, *now, age);
+                self.acks += 1;
                 if counted {
-                    self.acked += 1;
-                    self.ack_waits.push(age.clamp(0, u32::MAX.into()) as u32);
-                    if self.ack_waits.len() == ACK_WAITS {
-                        self.add_ack_waits();
-                    }
+                    all.acked += 1;
+                    all.acks.add(age, 1);
                 }
             }
-            Outcome::Forgotten => self.windows.row(reading).forgotten += 1,
-            Outcome::Held => self.windows.row(reading).held += 1,
-            Outcome::Unreachable => self.windows.row(reading).unreachable += 1,
+            Outcome::Forgotten => windows.row(reading).forgotten += 1,
+            Outcome::Held => windows.row(reading).held += 1,
+            Outcome::Unreachable => windows.row(reading).unreachable += 1,
             Outcome::TooOld | Outcome::FutureDated | Outcome::Invalid | Outcome::NotEnrolled => {
-                let row = self.windows.row(reading);
+                let row = windows.row(reading);
                 row.refused += 1;
                 row.refused_valid += u32::from(reading.values.is_valid() && age < SURELY_IN_TIME);
-                self.refused += u64::from(counted);
+                all.refused += u64::from(counted);
             }
         }
         let unacked = outcome != Outcome::Acked;
         let most = if outcome == Outcome::Held { MAX_HELD_LISTED } else { MAX_UNACKED_LISTED };
-        if watch.traced || unacked && self.unacked_listed < most {
-            self.unacked_listed += usize::from(unacked);
-            self.list(reading, sampled_us, outcome, now);
+        if self.traced || unacked && all.unacked_listed < most {
+            all.unacked_listed += usize::from(unacked);
+            all.list(Reading { ..*reading }, sampled_us, outcome, *now);
         }
     }
+}
 
-    #[inline(never)]
-    fn add_ack_waits(&mut self) {
-        self.ack_waits.drain(..).for_each(|wait| self.acks.add(wait.into(), 1));
+impl Drop for Settling<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if self.acks > 0 && self.now >= self.zero {
+            let steps = &mut self.all.acks_by_step;
+            let step = (self.now - self.zero) as usize / Summary::STEP as usize;
+            if step >= steps.len() {
+                steps.resize(step + 1, 0);
+            }
+            steps[step] += self.acks;
+        }
     }
+}
 
+impl Settled {
     /// Keeps the stretches in order and apart.
     #[inline(never)]
     fn note_overdue(&mut self, mut from_us: Micros, mut until_us: Micros) {
+        // While a backlog drains, nearly every reading begins within the last one.
+        if let Some(last) = self.overdue.last_mut().filter(|it| (it.from_us..=it.until_us).contains(&from_us))
+        {
+            last.until_us = last.until_us.max(until_us);
+            return;
+        }
         let first = self.overdue.partition_point(|known| known.until_us < from_us);
         let end = self.overdue.partition_point(|known| known.from_us <= until_us);
         for known in &self.overdue[first..end] {
@@ -145,13 +146,7 @@ impl Readings {
     }
 
     #[cold]
-    fn list(
-        &mut self,
-        Reading { head, values }: &Reading,
-        sampled_us: Micros,
-        outcome: Outcome,
-        now: Micros,
-    ) {
+    fn list(&mut self, Reading { head, values }: Reading, sampled_us: Micros, outcome: Outcome, now: Micros) {
         self.listed.push(Listed {
             feeder: head.seat.feeder,
             window: head.window().0,
@@ -166,15 +161,26 @@ impl Readings {
             settled_us: now,
         });
     }
+}
 
-    pub fn finish(mut self, part: &mut Part) {
-        self.add_ack_waits();
+impl Readings {
+    pub fn new(feeders: usize) -> Self {
+        Self { windows: Windows::new(feeders), ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn settling(&mut self, (watch, &clock): (&Watch, &Clock), zero: Micros, now: Micros) -> Settling<'_> {
+        let (windows, all) = (self.windows.outcomes(watch.feeder), &mut self.settled);
+        Settling { windows, all, clock, traced: watch.traced, zero, now, acks: 0 }
+    }
+
+    pub fn finish(self, part: &mut Part) {
+        let Settled { listed, acks, acks_by_step, acked, refused, overdue, .. } = self.settled;
         part.windows = self.windows.finish();
-        part.readings = self.listed;
-        part.delays.extend(self.acks.rows(Wait::Ack));
+        (part.readings, part.overdue) = (listed, overdue);
+        part.delays.extend(acks.rows(Wait::Ack));
         let summary = &mut part.summary;
-        (summary.sampled, summary.acked, summary.refused) = (self.sampled, self.acked, self.refused);
-        summary.acks_by_step = self.acks_by_step;
-        part.overdue = self.overdue;
+        (summary.sampled, summary.acked, summary.refused) = (self.sampled, acked, refused);
+        summary.acks_by_step = acks_by_step;
     }
 }

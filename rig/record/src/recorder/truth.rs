@@ -48,15 +48,15 @@ impl Census {
         Self(vec![Vec::new(); regions.into()])
     }
 
-    /// A valid sample, scheduled at or after `zero`, will cross its link.
-    #[inline(always)]
-    pub fn heard(&mut self, region: RegionId, (zero, at): (Micros, Micros), sound: bool, eighths: u8) {
-        let (steps, step) = (&mut self.0[usize::from(region)], (at - zero) as usize / Meters::STEP as usize);
+    /// Valid samples of the step with this number will cross their links.
+    #[inline]
+    pub fn heard(&mut self, region: RegionId, step: usize, [eighths, misleading]: [u32; 2]) {
+        let steps = &mut self.0[usize::from(region)];
         if step >= steps.len() {
             steps.resize(step + 1, [0; 2]);
         }
-        steps[step][0] += u32::from(eighths);
-        steps[step][1] += u32::from(eighths) * u32::from(!sound);
+        steps[step][0] += eighths;
+        steps[step][1] += misleading;
     }
 
     pub fn finish(self, zero: Micros, part: &mut Part) {

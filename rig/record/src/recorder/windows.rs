@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_wire::{FeederId, Reading};
+use nordlicht_wire::{FeederId, Reading, Window};
 
 use crate::devices::FeederWindow;
 use crate::{Entry, Micros, Tally};
@@ -17,20 +17,16 @@ const RECENT: usize = 64;
 type Key = u64;
 
 #[inline(always)]
-fn key(reading: &Reading) -> Key {
-    reading.head.window().0 << FeederId::BITS | u64::from(reading.head.seat.feeder)
+fn key(feeder: FeederId, window: Window) -> Key {
+    window.0 << FeederId::BITS | u64::from(feeder)
 }
 
+/// The sums over some samples of one feeder and window.
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
 pub struct Sampled {
-    key: Key,
-    readings: u32,
-    watt_eighths: i64,
-    frequency_sum_mhz: i64,
-    checksum: u64,
-    /// The sum of when its samples say that the window started, each less [`Windows::origin`].
-    start_sum: Micros,
+    pub tally: Tally,
+    /// The sum of when each sample says that the window started. In the table, each is less [`Windows::origin`].
+    pub start_sum: Micros,
     pub load_watt_eighths: i64,
     pub batteries: u32,
     pub batteries_full_up: u32,
@@ -62,12 +58,12 @@ impl Rows {
     }
 
     #[cold]
-    fn add_sampled(&mut self, sums: &Sampled) {
-        let Some(row) = (sums.readings > 0).then(|| self.get(sums.key)) else { return };
-        row.sampled += i64::from(sums.readings);
-        row.sampled_watt_eighths += sums.watt_eighths;
-        row.sampled_frequency_sum_mhz += sums.frequency_sum_mhz;
-        row.sampled_checksum = row.sampled_checksum.wrapping_add(sums.checksum);
+    fn add_sampled(&mut self, (key, sums): &(Key, Sampled)) {
+        let Some(row) = (sums.tally.readings > 0).then(|| self.get(*key)) else { return };
+        row.sampled += sums.tally.readings;
+        row.sampled_watt_eighths += sums.tally.watt_eighths;
+        row.sampled_frequency_sum_mhz += sums.tally.frequency_sum_mhz;
+        row.sampled_checksum = row.sampled_checksum.wrapping_add(sums.tally.checksum);
         row.start_us += sums.start_sum;
         row.load_w += sums.load_watt_eighths;
         row.batteries += sums.batteries;
@@ -87,50 +83,28 @@ impl Rows {
     }
 }
 
-/// A `feeder` is its number among the recorder's own. It only picks a place in the table.
+/// A `table` is a feeder's number among the recorder's own. It only picks where the sums are kept.
 #[derive(Default)]
 pub struct Windows {
-    sampled: Vec<Sampled>,
-    acked: Vec<Acked>,
+    sampled: Vec<[(Key, Sampled); RECENT]>,
+    acked: Vec<[Acked; RECENT]>,
     rows: Rows,
-    /// The start of the first sample's window. It keeps the sums of starts small.
+    /// The start of the first samples' window. It keeps the sums of starts small.
     origin: Option<Micros>,
 }
 
-impl Windows {
-    pub fn new(feeders: usize) -> Self {
-        let (sampled, acked) =
-            (vec![Sampled::default(); RECENT * feeders], vec![Acked::default(); RECENT * feeders]);
-        Self { sampled, acked, ..Self::default() }
-    }
+/// Where the outcomes of one device's readings are counted.
+pub struct Outcomes<'a> {
+    acked: &'a mut [Acked; RECENT],
+    rows: &'a mut Rows,
+}
 
+impl Outcomes<'_> {
     #[inline(always)]
-    fn place(feeder: u16, key: Key) -> usize {
-        usize::from(feeder) * RECENT + (key >> FeederId::BITS) as usize % RECENT
-    }
-
-    /// Counts a reading whose window, by its device's clock, began at `start`. The caller adds the rest.
-    #[inline(always)]
-    pub fn sampled(&mut self, feeder: u16, reading: &Reading, start: Micros) -> &mut Sampled {
-        let (key, tally) = (key(reading), Tally::of(&Entry::of(reading)));
-        let place = Self::place(feeder, key);
-        let sums = &mut self.sampled[place];
-        if sums.key != key {
-            self.rows.add_sampled(sums);
-            *sums = Sampled { key, ..Sampled::default() };
-        }
-        sums.readings += 1;
-        sums.watt_eighths += tally.watt_eighths;
-        sums.frequency_sum_mhz += tally.frequency_sum_mhz;
-        sums.checksum = sums.checksum.wrapping_add(tally.checksum);
-        sums.start_sum += start - *self.origin.get_or_insert(start);
-        sums
-    }
-
-    #[inline(always)]
-    pub fn acked(&mut self, feeder: u16, reading: &Reading, now: Micros, age: Micros) {
-        let (key, place) = (key(reading), Self::place(feeder, key(reading)));
-        let sums = &mut self.acked[place];
+    pub fn acked(&mut self, reading: &Reading, now: Micros, age: Micros) {
+        let window = reading.head.window();
+        let (key, sums) =
+            (key(reading.head.seat.feeder, window), &mut self.acked[window.0 as usize % RECENT]);
         if sums.key != key {
             self.rows.add_acked(sums);
             *sums = Acked { key, tally: Tally::default(), last_us: now, late: 0 };
@@ -142,14 +116,44 @@ impl Windows {
 
     /// For counting the outcomes other than an ack.
     pub fn row(&mut self, reading: &Reading) -> &mut FeederWindow {
-        self.rows.get(key(reading))
+        self.rows.get(key(reading.head.seat.feeder, reading.head.window()))
+    }
+}
+
+impl Windows {
+    pub fn new(feeders: usize) -> Self {
+        let (sampled, acked) = ([Default::default(); RECENT], [Acked::default(); RECENT]);
+        Self { sampled: vec![sampled; feeders], acked: vec![acked; feeders], ..Self::default() }
+    }
+
+    /// Counts at least one sample.
+    #[inline]
+    pub fn sampled(&mut self, table: u16, (feeder, window): (FeederId, Window), more: &Sampled) {
+        let (key, place) =
+            (key(feeder, window), &mut self.sampled[usize::from(table)][window.0 as usize % RECENT]);
+        if place.0 != key {
+            self.rows.add_sampled(place);
+            *place = (key, Sampled::default());
+        }
+        let (sums, count) = (&mut place.1, more.tally.readings);
+        sums.tally += more.tally;
+        sums.start_sum += more.start_sum - count * *self.origin.get_or_insert_with(|| more.start_sum / count);
+        sums.load_watt_eighths += more.load_watt_eighths;
+        sums.batteries += more.batteries;
+        sums.batteries_full_up += more.batteries_full_up;
+        sums.batteries_full_down += more.batteries_full_down;
+    }
+
+    #[inline(always)]
+    pub fn outcomes(&mut self, table: u16) -> Outcomes<'_> {
+        Outcomes { acked: &mut self.acked[usize::from(table)], rows: &mut self.rows }
     }
 
     pub fn finish(mut self) -> Vec<FeederWindow> {
-        self.sampled.iter().for_each(|sums| self.rows.add_sampled(sums));
-        self.acked.iter().for_each(|sums| self.rows.add_acked(sums));
+        self.sampled.iter().flatten().for_each(|sums| self.rows.add_sampled(sums));
+        self.acked.iter().flatten().for_each(|sums| self.rows.add_acked(sums));
         let finished = |row: FeederWindow| FeederWindow {
-            start_us: self.origin.unwrap_or(0) + row.start_us / row.sampled.max(1),
+            start_us: self.origin.unwrap_or(0) + row.start_us.div_euclid(row.sampled.max(1)),
             load_w: row.load_w / 8,
             ..row
         };

@@ -1,11 +1,15 @@
 //! A home: one device, run by the device library, with its appliance and its clock.
 
+mod acks;
 mod appliance;
 mod backlog;
 mod battery;
 mod clock;
+mod measuring;
 mod misbehave;
 mod obeying;
+mod round;
+mod sampling;
 mod untold;
 mod visit;
 mod waking;
@@ -18,7 +22,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision, Stop};
-use nordlicht_record::{Outcome, Recorder};
+use nordlicht_record::{Outcome, Recorder, Sample};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_scenario::{Draws, Gaussian, Zone};
 use nordlicht_wire::{Claim, Class, DeviceId, Key, Reading};
@@ -28,6 +32,7 @@ use self::backlog::ShortBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
 use self::untold::Untold;
+pub use self::waking::{end_naps, hear_alarms};
 use crate::grid::TrueGrid;
 use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
@@ -81,8 +86,6 @@ pub struct World {
     /// The devices that are on and have no seat.
     pub unseated: u32,
     pub sample_until_us: u64,
-    /// While a nap is made up for: how far the time that its device is given lies behind the real one.
-    pub behind_us: u64,
     /// By the shard's own numbering of feeders: what each overloaded home draws on top.
     pub overload_w: Vec<f32>,
 }
@@ -113,11 +116,19 @@ impl World {
         }
     }
 
-    #[inline(always)]
+    /// They must already count as held.
+    #[inline]
+    fn sampled(&mut self, samples: &[Sample]) {
+        self.status.live.sampled += samples.len() as u64;
+        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(samples));
+    }
+
+    /// A device gives up a reading that has no verdict.
+    #[inline(never)]
     fn settle(&mut self, home: u32, now_us: u64, reading: &Reading, outcome: Outcome) {
         self.hold(home, -1);
         if let Some(recorder) = &mut self.recorder {
-            recorder.settled(home as usize, now_us, reading, outcome);
+            recorder.settling(home as usize, now_us).add(reading, outcome);
         }
     }
 

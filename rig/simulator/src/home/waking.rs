@@ -4,51 +4,96 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
-use super::{Home, WINDOW_US, World};
+use nordlicht_runtime::true_monotonic_us;
+
+use super::round::{Few, Half, Homes, ROUND, Round, Visit};
+use super::{Home, World};
 use crate::network::{Reader, fault};
-use crate::status::Work;
 use crate::wheel::{TICK_US, tick_after};
 
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
 const LONGEST_ALARM_US: i64 = 2_000_000;
-/// A device that is later than this skips the windows that it has missed, or a stall would never end.
-/// So does one whose cluster time has leapt.
-const MAX_CATCH_UP_US: i64 = 1_000_000;
 /// A nap's sample waits for its link's least delay and for its bundle. The device must stay quiet for longer.
 const QUIET_US: u64 = 80_000;
+/// A device that holds more readings is about to look for a gateway.
+const MOST_HELD_IN_CALM: u16 = 5;
 
-impl Home {
-    #[inline(always)]
-    pub fn hear_alarm(
-        &mut self,
-        world: &mut World,
-        known: &mut Reader,
-        (index, alarm): (u32, u32),
-        now_us: u64,
-        late_us: u64,
-    ) {
-        if self.household.alarm == alarm {
-            self.wake(world, known, index, now_us, late_us);
+/// Wakes the homes whose `alarms` are still meant, at the real time.
+pub fn hear_alarms(
+    homes: &mut [Home],
+    world: &mut World,
+    known: &mut Reader,
+    alarms: &[(u32, u32)],
+    late_us: u64,
+) {
+    let mut homes = Homes::all(homes);
+    let indices = |some: &[(u32, u32)]| Few::from_iter(some.iter().map(|alarm| alarm.0).take(ROUND));
+    fetch_first(&mut homes, world, &indices(alarms));
+    for (end, some) in (ROUND..).step_by(ROUND).zip(alarms.chunks(ROUND)) {
+        let (now_us, mut visits) = (true_monotonic_us(), Few::new());
+        for &(index, alarm) in some {
+            let home = homes.at(index);
+            if home.household.alarm == alarm {
+                home.fetch_outlying(world, index, true);
+                visits.push(Visit::new(index, now_us, late_us));
+            }
+        }
+        // One that naps from now on is left to its sweep.
+        let (next, behind) = (&indices(alarms.get(end..).unwrap_or_default()), &mut Vec::new());
+        Round { now_us, next, behind }.play(&mut homes, world, known, &mut visits);
+    }
+}
+
+/// Takes the samples that were due during naps, and whose readings can have reached their concentrator by `now_us`. Each
+/// counts as `late_us` late, or less if that would be after `now_us`.
+#[inline(never)]
+pub fn end_naps(
+    homes: &mut [Home],
+    world: &mut World,
+    known: &mut Reader,
+    napping: &[u32],
+    (now_us, late_us): (u64, u64),
+) {
+    let (mut homes, mut behind) = (Homes::all(homes), Vec::new());
+    fetch_first(&mut homes, world, &napping[..napping.len().min(ROUND)]);
+    let (mut napping, mut again) = (napping, Vec::new());
+    while !napping.is_empty() {
+        let (some, rest) = napping.split_at(napping.len().min(ROUND));
+        let (network, mut visits) = (&mut world.network, Few::new());
+        for &index in some {
+            let Some(shows) = network.naps.over(index, now_us / TICK_US) else { continue };
+            let due_us = (shows - network.trips.least(network.lines[index as usize].link)) * TICK_US;
+            let at_us = now_us.min(due_us + late_us);
+            network.naps.end(index);
+            visits.push(Visit::new(index, at_us, at_us - due_us));
+        }
+        visits.iter().for_each(|visit| homes.at(visit.index).fetch_outlying(world, visit.index, false));
+        let next = &rest[..rest.len().min(ROUND)];
+        Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &mut visits);
+        napping = rest;
+        if napping.is_empty() {
+            again = std::mem::take(&mut behind);
+            napping = &again;
         }
     }
+    drop(again);
+}
 
-    /// Takes the samples that were due during its nap, up to `until_us`. Each counts as `late_us` late, or less if
-    /// that would be after `now_us`.
+fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
+    for half in [Half::First, Half::Second] {
+        indices.iter().for_each(|&index| homes.fetch(world, index, half));
+    }
+}
+
+impl Home {
+    /// Fetches what only a home and its line can point to.
     #[inline(always)]
-    pub fn end_nap(
-        &mut self,
-        world: &mut World,
-        known: &mut Reader,
-        index: u32,
-        until_us: u64,
-        (now_us, late_us): (u64, u64),
-    ) {
-        while let Some(due_us) = world.network.nap_over(index, until_us) {
-            let at_us = now_us.min(due_us + late_us);
-            world.network.naps.end(index);
-            world.behind_us = now_us - at_us;
-            self.wake(world, known, index, at_us, at_us - due_us);
-            world.behind_us = 0;
+    fn fetch_outlying(&self, World { network, .. }: &World, index: u32, is_awake: bool) {
+        let line = &network.lines[index as usize];
+        network.letters.prefetch(&line.mailbox);
+        self.prefetch_outlying(line);
+        if is_awake || line.faults & fault::OVERLOAD != 0 || line.held > MOST_HELD_IN_CALM {
+            self.prefetch_contacts();
         }
     }
 
@@ -62,8 +107,17 @@ impl Home {
     /// The same without the acks since its last sample, which have no bearing on a command.
     #[inline(always)]
     pub fn catch_up_on_orders(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
-        self.end_nap(world, known, index, now_us, (now_us, 0));
+        while let Some(due_us) = world.network.nap_over(index, now_us) {
+            self.end_nap(world, known, index, (due_us, now_us));
+        }
         self.read_renewal(world, known, index, now_us);
+    }
+
+    #[inline(never)]
+    fn end_nap(&mut self, world: &mut World, known: &mut Reader, index: u32, (due_us, now_us): (u64, u64)) {
+        world.network.naps.end(index);
+        let round = Round { now_us, next: &[], behind: &mut Vec::new() };
+        round.play(&mut Homes::one(self, index), world, known, &mut [Visit::new(index, due_us, 0)]);
     }
 
     /// Sets an alarm in the place of its nap, if what it has just heard calls for that.
@@ -74,50 +128,8 @@ impl Home {
         }
     }
 
-    #[inline(never)]
-    fn wake(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64, late_us: u64) {
-        self.read_acks(world, index, now_us);
-        self.read_renewal(world, known, index, now_us);
-        if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
-            self.update_claim(world, index, now_us);
-        }
-        let (mut due, clock) = (self.device.next_wake(), self.household.clock);
-        // Its drill is over. Commands stop with the readings, and the whole fleet would ask the relays why.
-        if now_us > world.sample_until_us.saturating_add(WINDOW_US + late_us)
-            && world.network.lines[index as usize].held == 0
-        {
-            return;
-        }
-        let warming_up = now_us < world.grid.zero_us;
-        let mut early_us = clock.until(now_us, due);
-        if early_us <= if warming_up { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } {
-            std::hint::cold_path();
-            world.late(Work::Samples, late_us, 1);
-            due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);
-            early_us = clock.until(now_us, due).min(0);
-        }
-        if early_us <= 0 {
-            self.sample(world, index, now_us, (now_us.wrapping_add_signed(early_us), due));
-        }
-        self.plan_wake(world, index, now_us);
-    }
-
     #[inline(always)]
-    pub(super) fn read_acks(&mut self, world: &mut World, index: u32, now_us: u64) {
-        if !world.network.lines[index as usize].mailbox.is_empty() {
-            self.open_mailbox(world, index, now_us);
-        }
-    }
-
-    #[inline(never)]
-    fn open_mailbox(&mut self, world: &mut World, index: u32, now_us: u64) {
-        while let Some((arrived, &ack)) = world.network.take_ack(index, now_us / TICK_US) {
-            self.hear_ack(world, index, arrived * TICK_US, &ack);
-        }
-    }
-
-    #[inline(always)]
-    fn read_renewal(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
+    pub(super) fn read_renewal(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
         while let Some((arrived, id)) = world.network.lines[index as usize].renewals.take(now_us / TICK_US) {
             if let Some(parsed) = known.get_recent(id) {
                 self.hear_renewal(world, index, arrived * TICK_US, parsed);
@@ -130,8 +142,9 @@ impl Home {
         self.plan_wake(world, index, now_us);
     }
 
+    /// Lets the device nap, or sets its alarm. Returns when its next sample is due.
     #[inline(always)]
-    fn plan_wake(&mut self, world: &mut World, index: u32, now_us: u64) {
+    pub(super) fn plan_wake(&mut self, world: &mut World, index: u32, now_us: u64) -> u64 {
         self.household.alarm = self.household.alarm.wrapping_add(1);
         let clock = self.household.clock;
         let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
@@ -142,5 +155,6 @@ impl Home {
             world.network.naps.end(index);
             world.alarms.push(tick_after(due_us), (index, self.household.alarm));
         }
+        due_us
     }
 }

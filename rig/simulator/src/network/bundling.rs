@@ -112,12 +112,6 @@ impl Network {
         self.naps.over(home, until_us / TICK_US + least).map(|shows| (shows - least) * TICK_US)
     }
 
-    /// The latest time at which a device can have sent something that reaches its concentrator by `now_us`.
-    #[inline(always)]
-    pub fn last_sent_us(&self, home: u32, now_us: u64) -> u64 {
-        now_us - self.trips.least(self.lines[home as usize].link) * TICK_US
-    }
-
     /// Lists all homes that have napped through a sample.
     pub fn list_napping(&self, now_us: u64, napping: &mut Vec<u32>) {
         let longest = Link::ALL.map(|link| self.trips.least(link)).into_iter().fold(0, Tick::max);

@@ -31,7 +31,7 @@ pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
-pub use self::up::Uplinks;
+pub use self::up::{Unsent, Uplinks};
 use crate::protocol::ConcentratorFault;
 use crate::wheel::Tick;
 

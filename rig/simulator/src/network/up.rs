@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_device::{LONGEST_FRAME, Path};
+use nordlicht_record::Sample;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
 use super::bundling::{Scratch, leaves_us};
@@ -61,7 +62,42 @@ impl Uplinks {
     }
 }
 
+/// A new reading that its device has sent through its concentrator.
+pub struct Unsent {
+    key: Key,
+    server: u16,
+    /// That of its sample, in a list.
+    place: u16,
+}
+
+impl Unsent {
+    #[inline(always)]
+    pub fn new(place: usize, server: u16, key: Key) -> Self {
+        Self { key, server, place: place as u16 }
+    }
+
+    #[inline(always)]
+    pub fn place(&self) -> usize {
+        self.place.into()
+    }
+}
+
 impl Network {
+    /// Puts readings on their links as of their samples' times, and notes in each sample when it will have crossed.
+    #[inline(never)]
+    pub fn send_samples(&mut self, samples: &mut [Sample], unsent: &[Unsent]) {
+        for unsent in unsent {
+            let sample = &mut samples[unsent.place()];
+            let (sent_us, home, reading) = (sample.scheduled_us, sample.device, &sample.reading);
+            sample.arrives_us = if self.flows_in(home) {
+                self.flow_in(sent_us, home, unsent.server, Sent::Reading(reading, &unsent.key), 1)
+            } else {
+                let path = Path { server: &{ self.up.servers[usize::from(unsent.server)] }, bundled: true };
+                self.seal_and_send(sent_us, home, path, (*reading, &unsent.key), 1)
+            };
+        }
+    }
+
     /// Puts a frame on a device's link, and returns when it will have crossed.
     #[inline(always)]
     pub fn send(&mut self, sent_us: u64, home: u32, path: Path<'_>, bytes: &[u8]) -> Option<u64> {

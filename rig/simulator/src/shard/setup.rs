@@ -146,7 +146,6 @@ impl Shard {
             deferred: VecDeque::new(),
             unseated: 0,
             sample_until_us: u64::MAX,
-            behind_us: 0,
             overload_w: vec![0.0; feeders.len()],
         };
 

@@ -4,7 +4,7 @@ use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes, true_monotoni
 
 use super::Shard;
 use crate::grid::law;
-use crate::home::{COMMAND_BYTES, Footprint, Home, World};
+use crate::home::{COMMAND_BYTES, Footprint, Home, World, end_naps, hear_alarms};
 use crate::network::{Downlinks, fault};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
@@ -182,9 +182,7 @@ impl Shard {
         alarms.clone_into(&mut self.waking);
         let Self { homes, world, down, waking, .. } = self;
         let known = &mut down.known.reader();
-        visit(homes, world, waking, (|alarm| alarm.0, Footprint::All), |home, world, &alarm, now_us| {
-            home.hear_alarm(world, known, alarm, now_us, late_us)
-        });
+        hear_alarms(homes, world, known, waking, late_us);
         // The recorder counts each sample's lag itself.
         world.status.lag.add(Work::Samples, late_us, waking.len());
         Some(waking.len())
@@ -197,10 +195,7 @@ impl Shard {
         self.take_steps(now_us);
         let Self { homes, world, down, napping, .. } = self;
         let known = &mut down.known.reader();
-        visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
-            let until_us = world.network.last_sent_us(index, now_us);
-            home.end_nap(world, known, index, until_us, (now_us, sweep.late_us));
-        });
+        end_naps(homes, world, known, napping, (now_us, sweep.late_us));
         world.status.lag.add(Work::Samples, sweep.late_us, napping.len());
         let (late_us, frames) = world.network.end_sweep(sweep);
         Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
