@@ -9,6 +9,8 @@
 #[cfg(target_arch = "x86_64")]
 mod vectors;
 
+use std::borrow::Borrow;
+
 #[cfg(target_arch = "x86_64")]
 use archmage::{SimdToken, X64V3CryptoToken, X64V4xToken};
 use nordlicht_wire::{HEADER, Key, TAG, open_body, seal_draft};
@@ -22,11 +24,11 @@ pub fn seal_all<const N: usize>(drafts: &mut [[u8; N]], keys: &[Key]) {
     Cipher::fastest().seal_all(drafts, keys);
 }
 
-/// Opens each frame under the key with its index. A forged frame's body is `None`.
+/// Opens each frame under the key with its index. Both may be references. A forged frame's body is `None`.
 #[inline]
 pub fn open_all<const N: usize, const B: usize>(
-    frames: &[[u8; N]],
-    keys: &[Key],
+    frames: &[impl Borrow<[u8; N]> + Copy],
+    keys: &[impl Borrow<Key> + Copy],
     bodies: &mut [Option<[u8; B]>],
 ) {
     Cipher::fastest().open_all(frames, keys, bodies);
@@ -74,8 +76,8 @@ impl Cipher {
     /// See [`open_all`].
     pub fn open_all<const N: usize, const B: usize>(
         self,
-        frames: &[[u8; N]],
-        keys: &[Key],
+        frames: &[impl Borrow<[u8; N]> + Copy],
+        keys: &[impl Borrow<Key> + Copy],
         bodies: &mut [Option<[u8; B]>],
     ) {
         const { assert!(0 < B && B <= MAX_BODY && N == HEADER + B + TAG) };
@@ -88,7 +90,7 @@ impl Cipher {
             Self::OneKey => {
                 for ((frame, key), body) in frames.iter().zip(keys).zip(bodies) {
                     let mut plain = [0; B];
-                    *body = open_body(key, frame, &mut plain).ok().map(|()| plain);
+                    *body = open_body(key.borrow(), frame.borrow(), &mut plain).ok().map(|()| plain);
                 }
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! No branch and no address depends on a key or a body, and a tag is compared as a whole.
 
+use std::borrow::Borrow;
+
 use archmage::intrinsics::x86_64::*;
 use archmage::{X64V3CryptoToken, X64V4xToken, arcane, rite};
 use nordlicht_wire::{HEADER, Key, TAG};
@@ -36,10 +38,10 @@ macro_rules! cipher {
     ($Token:ident, $round:ident, $xor:ident, $and:ident) => {
         /// The block at `at` of each frame.
         #[rite]
-        fn gather<const N: usize>(token: $Token, frames: &[[u8; N]; KEYS], at: usize) -> Vector {
+        fn gather<const N: usize>(token: $Token, frames: &[impl Borrow<[u8; N]>; KEYS], at: usize) -> Vector {
             let mut blocks = [_mm_setzero_si128(); KEYS];
             for (loaded, frame) in blocks.iter_mut().zip(frames) {
-                *loaded = _mm_loadu_si128(block(frame, at));
+                *loaded = _mm_loadu_si128(block(frame.borrow(), at));
             }
             join(token, blocks)
         }
@@ -67,15 +69,19 @@ macro_rules! cipher {
         #[rite]
         fn run<const N: usize, const OPENS: bool>(
             token: $Token,
-            frames: &[[u8; N]; KEYS],
-            keys: &[Key; KEYS],
+            frames: &[impl Borrow<[u8; N]>; KEYS],
+            keys: &[impl Borrow<Key>; KEYS],
         ) -> [Vector; 3] {
             let len = N - HEADER - TAG;
             let mut mask = [0; MAX_BODY];
             mask[..len].fill(0xFF);
             let masks = [repeat(token, &mask, 0), repeat(token, &mask, BLOCK)];
             let (c0, c1) = (repeat(token, &FIBONACCI, 0), repeat(token, &FIBONACCI, BLOCK));
-            let (key, nonce) = (gather(token, &keys.map(|key| key.0), 0), gather(token, frames, 0));
+            let mut blocks = [_mm_setzero_si128(); KEYS];
+            for (loaded, key) in blocks.iter_mut().zip(keys) {
+                *loaded = _mm_loadu_si128(&key.borrow().0);
+            }
+            let (key, nonce) = (join(token, blocks), gather(token, frames, 0));
 
             let both = $xor(key, nonce);
             let mut s = [both, c1, c0, c1, both, $xor(key, c0), $xor(key, c1), $xor(key, c0)];
@@ -119,8 +125,8 @@ macro_rules! cipher {
         #[arcane]
         fn open_groups<const N: usize, const B: usize>(
             token: $Token,
-            frames: &[[[u8; N]; KEYS]],
-            keys: &[[Key; KEYS]],
+            frames: &[[impl Borrow<[u8; N]>; KEYS]],
+            keys: &[[impl Borrow<Key>; KEYS]],
             bodies: &mut [[Option<[u8; B]>; KEYS]],
         ) {
             for ((frames, keys), bodies) in frames.iter().zip(keys).zip(bodies) {
@@ -149,8 +155,8 @@ macro_rules! cipher {
 
         pub fn open_all<const N: usize, const B: usize>(
             token: $Token,
-            frames: &[[u8; N]],
-            keys: &[Key],
+            frames: &[impl Borrow<[u8; N]> + Copy],
+            keys: &[impl Borrow<Key> + Copy],
             bodies: &mut [Option<[u8; B]>],
         ) {
             let ((groups, rest), (keys, rest_keys)) = (frames.as_chunks(), keys.as_chunks());

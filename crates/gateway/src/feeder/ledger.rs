@@ -85,6 +85,12 @@ impl Ledger {
         self.get(head.window()).is_some_and(|entry| entry.has(head.slot(), head.seat.index))
     }
 
+    /// A bit for each seat that has taken the slot of this reading. Seats beyond the bits have not.
+    #[inline(always)]
+    pub fn taken(&self, head: &ReadingHead) -> &[u64] {
+        self.get(head.window()).map_or(&[], |entry| entry.bits(head.slot()))
+    }
+
     /// The slot of readings like this one, on a feeder of so many seats. `None` if it has no room for them, and may not
     /// `grow`. The sums of what is claimed follow with [`Self::add_own`].
     #[inline(always)]

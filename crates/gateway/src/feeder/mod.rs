@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use copy::{CatchingUp, Cutoff, Unshared};
-pub use entry::Entry;
+pub use entry::{Claims, Entry};
 pub use heritage::{Heritage, Search};
 use itertools::Itertools;
 pub use ledger::{Ledger, Merged};

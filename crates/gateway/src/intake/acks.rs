@@ -28,6 +28,7 @@ pub struct Note {
 }
 
 /// A reading's place in the live ack of its seat.
+#[derive(Clone, Copy)]
 pub struct LiveBit {
     pub dense: bool,
     /// Zero if it has none.

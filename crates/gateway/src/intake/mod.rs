@@ -11,6 +11,8 @@ pub mod pool;
 mod readings;
 mod rejects;
 pub mod seats;
+mod sieve;
+mod slot;
 pub mod summaries;
 #[cfg(test)]
 mod tests;
@@ -45,7 +47,7 @@ use crate::live::headroom::Headrooms;
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
 /// A seat is loaded from memory while this many frames before it are opened.
-const LOOK_AHEAD: usize = 12;
+const LOOK_AHEAD: usize = 16;
 /// No seat's state has a trace of a frame after so many commits: its ack may wait for one, and its sender outlasts that.
 const COMMITS_TO_REST: u8 = 3;
 
@@ -244,7 +246,7 @@ impl Intake {
         let seats = self.seat_states.len();
         *match self.seat_states.get_mut(seat as usize) {
             None => &mut counters.rejected_unknown_seat,
-            Some(_) if !self.headrooms.admit(seat as usize, seats) => &mut counters.shed_headroom_reports,
+            Some(_) if !self.headrooms.admit(seats) => &mut counters.shed_headroom_reports,
             Some(seat_state) => {
                 match self.next_keys.open(seat, &mut seat_state.key, |key| HeadroomReport::open(frame, key)) {
                     Ok(report) if self.headrooms.on_report(&report, seats) => {

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 
 use nordlicht_store::Encoder;
-use nordlicht_wire::{Ack, Reading};
+use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
 use crate::intake::seats::misseated::Stray;
@@ -20,8 +20,7 @@ pub const MOST_WORKERS: usize = 4;
 pub struct Worker {
     pub encoder: Encoder,
     pub counters: Counters,
-    /// The frames of a train that wait for their slot's turn, and those that are having it.
-    pub put_off: [Vec<[u8; Reading::LEN]>; 2],
+    pub sieve: super::sieve::Sieve,
     pub paired: crate::live::Paired,
     pub unbatched: super::batches::Unbatched,
     /// Keeps the nonces of its acks apart.

@@ -1,19 +1,16 @@
 //! The hot path: from a reading's frame to its cell.
 //!
-//! Nearly all readings are *usual*: live, new, and of a seat that is sure to be enrolled. Those are taken a slot at a time,
-//! by a loop that does little beside the cipher. Every other frame is taken by itself, and [`Admission::sort`] decides on it.
+//! Nearly all readings are *usual*: live, new, and of a seat that is sure to be enrolled. A [`Sieve`] finds those of one
+//! slot, and they are opened several at once. Every other frame is taken by itself, and [`Admission::sort`] decides on it.
 
 use std::ops::Range;
 
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
-use nordlicht_store::Row;
-use nordlicht_wire::{
-    Batch, HEADER, Interval, Key, Kind, LiveBatch, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected,
-    Values, Verdict, WINDOW_MS,
-};
+use nordlicht_wire::{Batch, HEADER, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS};
 
-use super::acks::{LiveBit, note};
+use super::sieve::{Frame, Sieve, head};
+use super::slot::Known;
 use super::{COMMITS_TO_REST, Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
@@ -21,8 +18,8 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
-/// As [`LOOK_AHEAD`], for frames that are shed unopened.
-const SHED_AHEAD: usize = 96;
+/// So many frames are opened together, while the seats of the next so many are loaded.
+const GROUP: usize = LOOK_AHEAD;
 
 /// A run while it is taken.
 struct Taking<'a> {
@@ -37,44 +34,6 @@ struct Taking<'a> {
     is_batch: bool,
 }
 
-/// A reading as it has come: in a frame of its own, or out of a batch that has been opened.
-trait Offered: Copy {
-    fn head(&self) -> ReadingHead;
-    fn is_reading_at(&self, interval: Interval) -> bool;
-    fn open(&self, key: &Key) -> Result<Values, Rejected>;
-}
-
-impl Offered for [u8; Reading::LEN] {
-    #[inline(always)]
-    fn head(&self) -> ReadingHead {
-        Reading::head_of(self)
-    }
-
-    #[inline(always)]
-    fn is_reading_at(&self, interval: Interval) -> bool {
-        Reading::is_one_at(self, interval)
-    }
-
-    #[inline(always)]
-    fn open(&self, key: &Key) -> Result<Values, Rejected> {
-        Reading::open_values(self, key)
-    }
-}
-
-impl Offered for Reading {
-    fn head(&self) -> ReadingHead {
-        self.head
-    }
-
-    fn is_reading_at(&self, interval: Interval) -> bool {
-        self.head.interval == interval
-    }
-
-    fn open(&self, _: &Key) -> Result<Values, Rejected> {
-        Ok(self.values)
-    }
-}
-
 impl Intake {
     /// How many calls of [`Self::warm`] prepare a run.
     pub const WARMING_STEPS: usize = 3;
@@ -85,7 +44,7 @@ impl Intake {
     pub fn warm(&self, step: usize, run: &Run<'_>, ledger: &Ledger) {
         let (head, [before_ms, after_ms]) = match run.frames {
             // Links differ in their delay, so neighbouring frames may be in neighbouring slots.
-            Frames::Single(frames) => (frames[0].head(), [SPREAD_MS; 2]),
+            Frames::Single(frames) => (Reading::head_of(&frames[0]), [SPREAD_MS; 2]),
             Frames::Live(frames) => (LiveBatch::newest_of(&frames[0]), [LiveBatch::WAIT_MS, 0]),
             Frames::Batch(_) => return,
         };
@@ -104,7 +63,7 @@ impl Intake {
                     Frames::Single(all) => all
                         .iter()
                         .take(LOOK_AHEAD)
-                        .for_each(|it| self.warm_seat(it.head().seat.index as usize)),
+                        .for_each(|it| self.warm_seat(Reading::head_of(it).seat.index as usize)),
                     Frames::Live(all) => all
                         .iter()
                         .take(LOOK_AHEAD)
@@ -124,7 +83,7 @@ impl Intake {
         self.headrooms.warm(seat);
     }
 
-    /// Without a concentrator each frame is a run of its own, so this looks ahead as [`Self::take_slot`] does in one.
+    /// Without a concentrator each frame is a run of its own, so this looks ahead as [`Self::take_fresh`] does in one.
     pub fn take_all(&mut self, runs: &[Run<'_>], context: &mut Context<'_>) {
         for (index, run) in runs.iter().enumerate() {
             runs.get(index + LOOK_AHEAD).inspect(|later| self.warm_seat(later.frames.seat()));
@@ -160,14 +119,18 @@ impl Intake {
             is_batch: matches!(run.frames, Frames::Batch(_)),
         };
         match run.frames {
-            Frames::Single(frames) => self.take_train(frames, taking, context),
+            Frames::Single(frames) => {
+                let mut sieve = std::mem::take(&mut context.worker.sieve);
+                frames.chunks(Paired::MOST).for_each(|it| self.take_train(it, &mut sieve, taking, context));
+                context.worker.sieve = sieve;
+            }
             Frames::Live(frames) => {
                 let mut unbatched = std::mem::take(&mut context.worker.unbatched);
                 self.unbatch(frames, &taking.admission, context, &mut unbatched);
                 for readings in &mut unbatched {
                     let mut rest = &readings[..];
                     while let Some(first) = rest.first() {
-                        let usual = self.take_usual(rest, taking, context, |_| false);
+                        let usual = self.take_usual(rest, taking, context);
                         if usual == 0 {
                             self.take_opened(first, taking, context);
                         }
@@ -190,142 +153,116 @@ impl Intake {
         self.accepted += (self.cells.len() - cells_before) as u32;
     }
 
-    /// Links differ in their delay, so a train can have readings of several slots mixed. The first slot's turn puts the
-    /// others off. Reports keep their place, since the readings that follow name them.
+    /// Reports go first, since the readings that follow name them.
     #[inline(always)]
     fn take_train(
         &mut self,
-        frames: &[[u8; Reading::LEN]],
+        frames: &[Frame],
+        sieve: &mut Sieve,
         taking: &mut Taking<'_>,
         context: &mut Context<'_>,
     ) {
-        let [mut put_off, mut others] = std::mem::take(&mut context.worker.put_off);
-        let mut rest = frames;
-        while !rest.is_empty() {
-            let usual = self.take_usual(rest, taking, context, |frame| {
-                let waits = Reading::is_one(frame) && taking.usual_ms.contains(&frame.head().time_ms);
-                put_off.extend(waits.then_some(frame));
-                waits
-            });
-            rest = &rest[if usual > 0 { usual } else { self.take_unusual(rest, taking, context) }..];
-            if rest.is_empty() {
-                std::mem::swap(&mut put_off, &mut others);
-                put_off.clear();
-                rest = &others;
+        let at = |place: &u16| &frames[usize::from(*place)];
+        sieve.start(frames);
+        while !sieve.is_done() {
+            sieve.sift(frames, &taking.usual_ms, context.ledger);
+            for seat in sieve.reports.iter().map(|place| head(at(place)).seat.index as usize) {
+                self.warm_seat(seat);
+                self.headrooms.warm_report(seat);
+            }
+            for frame in sieve.reports.iter().map(at) {
+                self.take_headroom(head(frame).seat.index, frame, &mut context.worker.counters);
+            }
+            if !sieve.fresh.is_empty() && !self.take_fresh(frames, sieve, taking, context) {
+                // Only an authentic reading may make the ledger grow.
+                let is_authentic = |frame: &&Frame| {
+                    let seat_state = self.seat_states.get(head(frame).seat.index as usize);
+                    seat_state.is_some_and(|it| Reading::open(*frame, &it.key).is_ok())
+                };
+                match sieve.fresh.iter().map(at).find(is_authentic) {
+                    Some(frame) => {
+                        context.ledger.claims(&head(frame), self.seat_states.len(), true);
+                        self.take_fresh(frames, sieve, taking, context);
+                    }
+                    None => sieve.unusual.extend(&sieve.fresh),
+                }
             }
         }
-        context.worker.put_off = [put_off, others];
+        let mut rest = &sieve.unusual[..];
+        while !rest.is_empty() {
+            let done = self.take_unusual(frames, rest, taking, context);
+            for later in rest.iter().skip(LOOK_AHEAD).take(done) {
+                prefetch_at(&self.seat_states, head(at(later)).seat.index as usize);
+            }
+            rest = &rest[done..];
+        }
     }
 
-    /// Takes usual readings for the slot of the first, and passes over those that it can `put_off`. Returns how many.
-    #[inline(always)]
-    fn take_usual<F: Offered>(
+    /// Opens and takes the frames at the `fresh` places, which are of one slot, and adds those that it can't to `unusual`.
+    /// So a seat changes to its next key only once no frame is left that was opened under the last. False, and it does
+    /// nothing, if the ledger has no room for the slot.
+    #[inline(never)]
+    fn take_fresh(
         &mut self,
-        frames: &[F],
+        frames: &[Frame],
+        Sieve { fresh, unusual, .. }: &mut Sieve,
         taking: &Taking<'_>,
         context: &mut Context<'_>,
-        put_off: impl FnMut(&F) -> bool,
-    ) -> usize {
-        let (first, before) = (frames[0].head(), self.cells.len());
-        if !frames[0].is_reading_at(first.interval)
-            || !taking.usual_ms.contains(&first.time_ms)
-            || context.ledger.holds(&first)
-        {
-            return 0;
-        }
-        let done = self.take_slot::<F, true>(frames, taking, context, put_off);
-        context.worker.counters.frames_opened += (self.cells.len() - before) as u64;
-        done
-    }
-
-    /// Makes readings for the slot of the first part of the next commit. It stops at one that is forged or invalid, whose
-    /// slot is taken, or whose seat has another interval in that window. If they have to be `USUAL`, it stops at any other.
-    /// If not, they must be authentic, since they can make the ledger grow.
-    ///
-    /// The cipher waits for every earlier write to reach the cache, so all that this writes must be warm.
-    #[inline(never)]
-    fn take_slot<F: Offered, const USUAL: bool>(
-        &mut self,
-        frames: &[F],
-        &Taking { ref usual_ms, source, sender, .. }: &Taking<'_>,
-        Context { time, ledger, worker, takes_carried, .. }: &mut Context<'_>,
-        mut put_off: impl FnMut(&F) -> bool,
-    ) -> usize {
-        let (first, seat_states) = (frames[0].head(), &mut self.seat_states[..]);
-        let (window, interval) = (first.window(), first.interval);
-        let slot_ms = window.start_ms() + u64::from(first.slot() * interval.ms());
-        let mut times_ms = slot_ms..slot_ms + u64::from(interval.ms());
-        if USUAL {
-            times_ms = times_ms.start.max(usual_ms.start)..times_ms.end.min(usual_ms.end);
-        }
-        let Some(mut claims) = ledger.claims(&first, seat_states.len(), !USUAL) else { return 0 };
-        let LiveBit { dense, bit } = LiveBit::of(self.first, &first);
-        let (latest, latest_ms) =
-            (self.headrooms.seats(seat_states.len()), time.window().end_ms() + MAX_AHEAD_MS);
-        let (mut rest, mut cells) = (frames, std::mem::take(&mut self.cells));
-        let (paired, mut count) = (&mut worker.paired, 0);
-        while let [frame, others @ ..] = rest {
-            if let Some(later) = others.get(LOOK_AHEAD - 1) {
-                prefetch_at(seat_states, later.head().seat.index as usize);
-                prefetch_at(latest, later.head().seat.index as usize);
-            }
-            let (head, seat) = (frame.head(), frame.head().seat.index);
-            if !frame.is_reading_at(interval) || !times_ms.contains(&head.time_ms) {
-                if !put_off(frame) {
-                    break;
+    ) -> bool {
+        let at = |place: &u16| &frames[usize::from(*place)];
+        let first = (&head(at(&fresh[0])), Known::UsualTime);
+        let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
+            let mut later = fresh.chunks(GROUP);
+            later.next().unwrap_or_default().iter().for_each(|it| slot.warm(head(at(it)).seat.index));
+            let (mut sealed, mut bodies) = ([at(&fresh[0]); GROUP], [None; GROUP]);
+            for places in fresh.chunks(GROUP) {
+                let mut keys = [slot.key(0); GROUP];
+                for ((place, frame), key) in places.iter().zip(&mut sealed).zip(&mut keys) {
+                    (*frame, *key) = (at(place), slot.key(head(at(place)).seat.index));
                 }
-                rest = others;
-                continue;
+                later.next().unwrap_or_default().iter().for_each(|it| slot.warm(head(at(it)).seat.index));
+                let count = places.len();
+                nordlicht_cipher::open_all(&sealed[..count], &keys[..count], &mut bodies[..count]);
+                for ((place, frame), body) in places.iter().zip(&sealed).zip(&bodies) {
+                    if !body.is_some_and(|body| slot.accept(&head(frame), Reading::values_in(&body))) {
+                        unusual.push(*place);
+                    }
+                }
             }
-            let Some(seat_state) = seat_states.get_mut(seat as usize) else { break };
-            if !claims.is_free(seat) || USUAL && seat_state.ends || count >= Paired::MOST {
-                break;
-            }
-            prefetch_at(&cells, cells.len() + LOOK_AHEAD);
-            let Some(values) = frame.open(&seat_state.key).ok().filter(Values::is_valid) else { break };
-            if values.is_carried && !*takes_carried {
-                break;
-            }
-
-            claims.claim(seat);
-            let row =
-                Row { window, seat, offset_ms: (head.time_ms - window.start_ms()) as u8, interval, values };
-            cells.push(row.into());
-            paired.set(count, latest[seat as usize].on_reading(&head, &values, latest_ms));
-            count += 1;
-            // Each of two devices with one id must get only the acks of its own readings.
-            let is_alone = (seat_state.slots == 0)
-                | (seat_state.dense == dense) & (seat_state.source == source)
-                || seat_state.dense == dense
-                    && self.sources[seat_state.source as usize] == self.sources[source as usize];
-            if bit != 0 && is_alone {
-                (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
-                (seat_state.source, seat_state.sender) = (source, Some(sender));
-            } else {
-                note(&mut self.late, &cells[cells.len() - 1].row(), source, dense);
-            }
-            rest = others;
-        }
-        self.headrooms.dormant.wake(cells.iter().rev().take(count).map(|cell| cell.seat()));
-        self.cells = cells;
-        self.headrooms.add((window, interval), time.window(), paired, count);
-        frames.len() - rest.len()
+        });
+        context.worker.counters.frames_opened += taken.unwrap_or(0) as u64;
+        taken.is_some()
     }
 
-    /// Takes the first frame, and any after it that it can shed at a glance. Returns how many that is.
+    /// Takes the first readings of a live batch, while they are usual and of one window. Returns how many those are.
+    #[inline(never)]
+    fn take_usual(&mut self, readings: &[Reading], taking: &Taking<'_>, context: &mut Context<'_>) -> usize {
+        let first = &readings[0].head;
+        let is_usual =
+            |head: &ReadingHead| head.window() == first.window() && taking.usual_ms.contains(&head.time_ms);
+        let taken =
+            self.fill_slot((first, Known::UsualTime), (taking.source, taking.sender), context, |slot| {
+                for Reading { head, values } in readings.iter().take(Paired::MOST) {
+                    if !is_usual(head) || !slot.accept(head, *values) {
+                        break;
+                    }
+                }
+            });
+        context.worker.counters.frames_opened += taken.unwrap_or(0) as u64;
+        taken.unwrap_or(0)
+    }
+
+    /// Takes the frame at the first of the `places`, and any after it that it can shed at a glance. Returns how many that is.
     #[inline(never)]
     fn take_unusual(
         &mut self,
-        frames: &[[u8; Reading::LEN]],
+        frames: &[Frame],
+        places: &[u16],
         taking: &mut Taking<'_>,
         context: &mut Context<'_>,
     ) -> usize {
-        let (frame, counters) = (&frames[0], &mut context.worker.counters);
-        let head = Reading::head_of(frame);
-        if !Reading::is_one(frame) {
-            self.take_headroom(head.seat.index, frame, counters);
-            return 1;
-        }
+        let (frame, counters) = (&frames[usize::from(places[0])], &mut context.worker.counters);
+        let head = head(frame);
         let Some(seat_state) = self.seat_states.get(head.seat.index as usize) else {
             counters.rejected_unknown_seat += 1;
             return 1;
@@ -333,12 +270,8 @@ impl Intake {
         let held = context.ledger.holds(&head);
         if held && seat_state.sender == Some(taking.sender) && taking.admission.is_repeated_anyway(&head) {
             // Whatever has the same header would be shed too.
-            let header =
-                |frame: &[u8; Reading::LEN]| frame.first_chunk::<HEADER>().copied().map(u128::from_ne_bytes);
-            let copies = frames.iter().take_while(|it| header(it) == header(frame)).count();
-            for later in frames.iter().skip(SHED_AHEAD).take(copies) {
-                prefetch_at(&self.seat_states, later.head().seat.index as usize);
-            }
+            let is_copy = |place: &&u16| frames[usize::from(**place)][..HEADER] == frame[..HEADER];
+            let copies = places.iter().take_while(is_copy).count();
             counters.shed_duplicates += copies as u64;
             return copies;
         }
@@ -420,7 +353,10 @@ impl Intake {
             self.debts.charge(&reading.head, self.seat_states.len(), context.affords);
         }
         let is_new = matches!(sort, Sort::Live | Sort::Old);
-        if is_new && self.take_slot::<_, false>(&[*reading], taking, context, |_| false) == 1 {
+        let (first, from) = ((&reading.head, Known::Admitted), (taking.source, taking.sender));
+        if is_new
+            && self.fill_slot(first, from, context, |it| _ = it.accept(first.0, reading.values)) == Some(1)
+        {
             context.worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         } else {
             let sort = if is_new { Sort::Unwanted(Verdict::Refused(Refusal::Invalid)) } else { sort };

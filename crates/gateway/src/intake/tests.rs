@@ -2,6 +2,7 @@
 
 mod batches;
 mod pace;
+mod trains;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -68,9 +68,7 @@ impl Headrooms {
     }
 
     /// Whether to open another frame. More than one for each seat in 100 ms are a flood.
-    pub fn admit(&mut self, seat: usize, seats: usize) -> bool {
-        prefetch_at(&self.seats, seat);
-        prefetch_at(&self.ages, seat);
+    pub fn admit(&mut self, seats: usize) -> bool {
         self.opened += 1;
         self.opened <= seats
     }
@@ -180,6 +178,11 @@ impl Headrooms {
     #[inline(always)]
     pub fn warm(&self, seat: usize) {
         prefetch_at(&self.seats, seat);
+    }
+
+    #[inline(always)]
+    pub fn warm_report(&self, seat: usize) {
+        prefetch_at(&self.ages, seat);
     }
 
     #[inline]

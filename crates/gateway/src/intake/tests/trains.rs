@@ -1,0 +1,56 @@
+//! Trains of many frames, which are opened together.
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[test]
+fn a_mixed_train_saves_and_acks_what_its_frames_would_one_by_one() {
+    for seed in 0..50 {
+        let (rng, mut frames) = (&mut SmallRng::seed_from_u64(seed), Vec::new());
+        for (seat, step) in itertools::iproduct!(0..13, 0..36) {
+            let mut reading = reading(seat, 25 * step);
+            reading.head.interval = Interval::from_bits(seat as u8);
+            reading.values.power_w = rng.random_range(-9..9);
+            if reading.head.offset_ms().is_multiple_of(reading.head.interval.ms()) {
+                let forged = Reading { values: Values::new(77, 50_000, State(0)), ..reading };
+                frames.extend([sealed(reading)].repeat(rng.random_range(0..6)));
+                frames.extend(rng.random_bool(0.2).then(|| forged.seal(&Key([1; 16]))));
+            }
+        }
+        frames.shuffle(rng);
+        let [together, alone] = [frames.len(), 1].map(|count| {
+            let mut bench = bench();
+            frames.chunks(count).for_each(|train| bench.take(train));
+            let rows = Vec::from_iter(bench.intake.cells.iter().map(|cell| cell.row()).sorted());
+            let acks = bench.acks();
+            let is_acked = |row: &nordlicht_store::Row| {
+                acks.iter().any(|(_, ack)| ack.seat.index == row.seat && ack.covers(row.window, row.slot()))
+            };
+            assert!(rows.len() > 100 && rows.iter().all(is_acked), "seed {seed}");
+            rows
+        });
+        assert_eq!(together, alone, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_frame_under_a_seats_last_key_is_taken_after_one_under_its_next() {
+    let (mut bench, next) = (bench(), MasterKey([8; 32]));
+    bench.intake = Intake::new(0, NOW);
+    bench.intake.enrol(&bench.table, &MasterKeys { next: Some(next.clone()), ..MASTER.into() });
+    let changed = |seat| reading(seat, 400).seal(&next.device_key(seat));
+    let train = (0..10).flat_map(|seat| [changed(seat), sealed(reading(seat, 200))]);
+    bench.take(&Vec::from_iter(train));
+    let changes = bench.intake.cells.iter().filter(|cell| cell.window() == NOW.minus(2));
+    assert_eq!((changes.count(), bench.intake.next_keys.taken), (10, 10));
+    for seat in 0..10 {
+        let last = bench.intake.cells.iter().rfind(|cell| cell.seat() == seat);
+        assert_eq!(last.map(|cell| cell.window()), Some(NOW.minus(2)));
+    }
+
+    bench.take(&Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 0)))));
+    assert_eq!(bench.worker.counters.rejected_forged, 10);
+}
