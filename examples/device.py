@@ -314,6 +314,7 @@ class Device:
         self.told_baseline: int | None = None  # Until it has changed.
         self.told_unheard, self.spare, self.came_back = False, 6, now - 1
         self.slow: set[Address] = set()
+        self.unmet = 16  # The shortest period that it has greeted with since a relay last answered.
         self.hello_counter = self.failed_tries = 0
         self.window, self.welcomed, self.must_greet = -1, False, True
         self.joined = self.greeted = now - 60 * SECOND
@@ -425,13 +426,18 @@ class Device:
             self.told_baseline = None
         if self.turned_away_by:
             return 16, None
-        if self.unanswered or self.slow or now - self.applied > 900 * MS:
+        must_repeat = bool(self.unanswered or self.slow)
+        is_served = self.is_counted and self.ticket and self.ticket.until - now > self.routine * WINDOW * 3 // 2
+        if must_repeat and (self.unmet == 4 or not is_served) or now - self.applied > 900 * MS:
             return 4, 1
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
         is_large = abs(self.battery.headroom_w()[0]) > 100_000
         if (self.told_baseline is None and (self.told_unheard or self.is_unheard())) or (is_large and has_news):
             return 8, 2
-        return 16 if self.is_unheard(3) or has_news or any(self.unnamed_relays()) else self.routine, None
+        if must_repeat and self.unmet == 8:
+            return 8, 2
+        is_due = must_repeat or self.is_unheard(3) or has_news or any(self.unnamed_relays())
+        return 16 if is_due else self.routine, None
 
     def unnamed_relays(self) -> list[bool]:
         return [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
@@ -464,7 +470,8 @@ class Device:
             if counter <= self.hello_counter:
                 return
             self.hello_counter = counter - 1
-        self.must_greet, self.greeted = False, now
+        period, early = self.greeting_periods(now)
+        self.must_greet, self.greeted, self.unmet = False, now, min(self.unmet, period if early else 16)
         self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello.asked < 5 * SECOND}
         self.failed_tries = self.failed_tries + 1 if self.unanswered else 0
         relays = self.relays or [self.flashed_relay(self.failed_tries // 5 + n) for n in (0, 1)]
@@ -487,7 +494,8 @@ class Device:
     def on_welcome(self, now: int, header: bytes, body: bytes) -> None:
         boot_count, counter, relay_boot, relay_clock, cluster_time = struct.unpack_from("<IIQQQ", body)
         region, moved, version = struct.unpack_from("<HHQ", body, 37)
-        self.must_greet |= counter == 0 and now - self.greeted >= 3 * SECOND
+        if counter == 0 and now - self.greeted >= 3 * SECOND:
+            self.must_greet, self.unmet = True, min(self.unmet, 8)
         if boot_count != self.boot_count or counter not in self.hellos:
             return
         hello = self.hellos.pop(counter)
@@ -527,6 +535,7 @@ class Device:
                 self.slow.add(relay)
             else:
                 self.slow.discard(relay)
+                self.unmet = 16
         self.set_time(now, asked, cluster_time)
         if self.reminders:
             self.reminders -= 1
@@ -733,6 +742,7 @@ class Device:
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
                 self.must_greet |= now - self.greeted > (16 if self.turned_away_by else 2) * WINDOW
+                self.unmet = min(self.unmet, 8)
 
     # Commands
 

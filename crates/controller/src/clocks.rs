@@ -7,7 +7,7 @@ use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::{Mono, NodeId, Role};
 use nordlicht_wire::{Anchor, MAX_ANCHORS, drift};
 
-/// After this, commands no longer name a relay's clock, which tells its devices to ask for another relay.
+/// After this, commands no longer name the clock of a relay that has been replaced, which tells devices to ask for the new one.
 const RELAY_SILENCE: Duration = Duration::from_millis(200);
 /// A lease's majority has always answered within this.
 const COORDINATOR_SILENCE: Duration = nordlicht_lease::PROMISE;
@@ -21,16 +21,17 @@ struct RoundTrip {
 }
 
 impl RoundTrip {
-    fn anchor(&self, now: Mono) -> Anchor {
+    /// `None` after weeks, when the clocks may have drifted further apart than an anchor can say.
+    fn anchor(&self, now: Mono) -> Option<Anchor> {
         let (least_us, most_us) = (
             drift::at_least(now.since(self.heard).as_micros() as u64),
             drift::at_most(now.since(self.asked).as_micros() as u64),
         );
-        Anchor {
+        Some(Anchor {
             clock: self.stamp.boot,
             issued: self.stamp.clock + Duration::from_micros(least_us),
-            slack_us: (most_us - least_us).try_into().expect("a round trip that counts is short"),
-        }
+            slack_us: (most_us - least_us).try_into().ok()?,
+        })
     }
 }
 
@@ -47,13 +48,17 @@ impl Clocks {
     }
 
     /// The coordinators' come first, and devices learn those. They outlast any relay and any controller.
-    pub fn anchors(&self, now: Mono, relays: impl Iterator<Item = u16>) -> Vec<Anchor> {
+    ///
+    /// Each relay comes with whether the map still gives it feeders. If so it is named however long it is silent, since
+    /// its devices would greet in vain. Both bounds on its clock rest on past readings, so they hold after its death.
+    pub fn anchors(&self, now: Mono, relays: impl Iterator<Item = (u16, bool)>) -> Vec<Anchor> {
         let coordinators = self.0.range(Role::Coordinator.node(0)..=Role::Coordinator.node(u16::MAX));
         let coordinators =
             coordinators.map(|(_, it)| it).filter(|it| now.since(it.heard) < COORDINATOR_SILENCE);
-        let relays = relays.filter_map(|relay| self.0.get(&Role::Relay.node(relay)));
-        let heard = coordinators.chain(relays.filter(|it| now.since(it.heard) < RELAY_SILENCE));
-        heard.take(MAX_ANCHORS).map(|it| it.anchor(now)).collect()
+        let relays = relays.filter_map(|(relay, is_placed)| {
+            self.0.get(&Role::Relay.node(relay)).filter(|it| is_placed || now.since(it.heard) < RELAY_SILENCE)
+        });
+        coordinators.chain(relays).filter_map(|it| it.anchor(now)).take(MAX_ANCHORS).collect()
     }
 }
 
@@ -70,7 +75,7 @@ mod tests {
             Mono(1000),
             Stamp { boot: 9, clock: Mono(5_000_000) },
         );
-        let [anchor] = clocks.anchors(Mono(200_000), 0..1)[..] else { panic!() };
+        let [anchor] = clocks.anchors(Mono(200_000), [(0, true)].into_iter())[..] else { panic!() };
         let (slowest, fastest) = (193_000.0 * 0.999 / 1.001, 199_000.0 * 1.001 / 0.999);
         let issued_us = (anchor.issued.0 - 5_000_000) as f64;
         assert!(issued_us <= slowest && fastest <= issued_us + f64::from(anchor.slack_us));
@@ -78,14 +83,20 @@ mod tests {
     }
 
     #[test]
-    fn coordinators_come_first_and_silent_servers_go_unnamed() {
+    fn coordinators_come_first_and_a_silent_relay_is_named_until_it_is_replaced() {
         let mut clocks = Clocks::default();
         let servers =
             [Role::Relay.node(0), Role::Relay.node(1), Role::Coordinator.node(2), Role::Relay.node(2)];
         for ((node, boot), at) in servers.into_iter().zip(1..).zip([0, 100_000, 100_000, 100_000].map(Mono)) {
             clocks.on_answer(at, node, at, Stamp { boot, clock: at });
         }
-        let named: Vec<u64> = clocks.anchors(Mono(200_000), 0..2).iter().map(|it| it.clock).collect();
-        assert_eq!(named, [3, 2]);
+        let named = |now_us, is_placed| {
+            let anchors = clocks.anchors(Mono(now_us), [(0, is_placed), (1, false)].into_iter());
+            Vec::from_iter(anchors.iter().map(|it| it.clock))
+        };
+        assert_eq!(named(200_000, false), [3, 2]);
+        assert_eq!(named(200_000, true), [3, 1, 2]);
+        assert_eq!(named(3_600_000_000, true), [1]);
+        assert!(named(30 * 86_400_000_000, true).is_empty());
     }
 }

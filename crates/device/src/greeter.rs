@@ -21,8 +21,9 @@ const DETOURS: [u8; 2] = [8, 32];
 pub(crate) const BOTH: u8 = 0b11;
 
 /// How much a device needs an answer from its relays.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
+    #[default]
     Routine,
     Unhurried,
     /// Only a hello can tell the controller that its baseline has changed, or that it still runs.
@@ -54,6 +55,9 @@ pub(crate) struct Situation {
     pub lacks_acks: bool,
     pub is_unheard: bool,
     pub has_order: bool,
+    /// Commands come by its usual way, and count it by a ticket that is not overdue. That way then works, whatever becomes
+    /// of its acks and of single hellos. So it neither hurries nor leaves its concentrator.
+    pub is_served: bool,
     /// It holds an order by a ticket that is [overdue](Greeter::overdue_from).
     pub lacks_new_ticket: bool,
     pub headroom: Watts,
@@ -99,7 +103,9 @@ pub(crate) struct Greeter {
     /// Tries since the last answer.
     misses: u8,
     /// A bit for each of its own relays whose answer it lacks.
-    pub pending: u8,
+    pending: u8,
+    /// The greatest need that it has had since a relay last answered.
+    unmet: Need,
     /// A bit for each whose answer to the last hello has not come.
     missed: u8,
     routine: u16,
@@ -163,6 +169,25 @@ impl Greeter {
         self.spent = 0;
     }
 
+    /// How much it needs the answers that it lacks.
+    pub fn need_to_repeat(&self, is_served: bool) -> Need {
+        match self.pending {
+            0 => Need::Routine,
+            _ if is_served => self.unmet.max(Need::Unhurried),
+            _ => Need::Urgent,
+        }
+    }
+
+    /// A server has asked it to greet, so its next hello must not wait long for a repeat.
+    pub fn on_asked(&mut self) {
+        self.unmet = self.unmet.max(Need::Changed);
+    }
+
+    /// One of its own relays has answered, and quickly enough.
+    pub fn on_good_answer(&mut self, relay: usize) {
+        (self.pending, self.unmet) = (self.pending & !(1 << relay), Need::Routine);
+    }
+
     /// Call it in each window in which the need is more than routine.
     pub fn is_due(&mut self, window: Window, situation: &Situation) -> bool {
         let Situation { need, seat, is_active, .. } = *situation;
@@ -189,7 +214,7 @@ impl Greeter {
             *situation;
         let detour = DETOURS[usize::from(seat.is_none())];
         let doubts_concentrator = self.direct_answers > 0
-            || lacks_acks && (has_order || is_active)
+            || lacks_acks && !situation.is_served && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
         let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
         let asked =
@@ -211,6 +236,7 @@ impl Greeter {
         self.sent[0].worth = least(self.sent[0].worth, headroom);
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
+        self.unmet = self.unmet.max(situation.need);
         self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
         self.tries = self.tries.wrapping_add(attempt.elsewhere.into());
         attempt

@@ -116,6 +116,22 @@ impl Bench {
 }
 
 #[test]
+fn a_relay_may_count_on_its_partners_and_on_those_that_have_just_left() {
+    let mut bench = Bench::new(5);
+    let counted_on = |bench: &Bench| Vec::from_iter((0..5).filter(|&it| bench.region.may_count_on(0, it)));
+    assert_eq!(counted_on(&bench), [1, 4]);
+    bench
+        .map
+        .placements
+        .iter_mut()
+        .flat_map(|it| &mut it.relays)
+        .filter(|it| **it == 1)
+        .for_each(|it| *it = 3);
+    bench.region.configure(Mono(1), &Roster::numbered(&[10; FEEDERS as usize], 1), &bench.map);
+    assert_eq!(counted_on(&bench), [1, 3, 4]);
+}
+
+#[test]
 fn operators_override_the_law_at_once() {
     let mut bench = Bench::new(2);
     assert_eq!(bench.order_within(300), (1000, 15));

@@ -72,15 +72,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let claim = self.claim();
         let is_active = self.is_active(now) || direct_answers > 0;
         // While acks come and no command does, the trouble is upstream, or the neighbours' hellos will mend it.
-        let lacks_commands = now.ms_since(self.last_command) >= COMMAND_SILENCE_MS
-            && (is_active || self.lacks_acks(now) || self.hears_expired(now));
+        let is_starved = now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
+        let lacks_commands = is_starved && (is_active || self.lacks_acks(now) || self.hears_expired(now));
         let unheard_for = |ms| self.schedule.synced && self.is_unheard(self.schedule.time_ms(now), ms);
         let is_unheard = unheard_for(ACK_SILENCE_MS);
         let has_order = self.order(now).is_some();
         let lacks_new_ticket = has_order && now >= greeter.overdue_from(self.orders.ticket);
-        let need = if *is_turned_away {
-            Need::Unhurried
-        } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
+        let is_served = has_order && !is_starved && !lacks_new_ticket && direct_answers == 0;
+        let cause = if lacks_commands || direct_answers == 1 {
             Need::Urgent
         } else if greeter.owes_baseline(is_unheard)
             || claim.meter != Meter::Quick && is_unheard != greeter.last().was_unheard
@@ -100,7 +99,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             Need::Routine
         };
         Situation {
-            need,
+            need: if *is_turned_away {
+                Need::Unhurried
+            } else {
+                cause.max(greeter.need_to_repeat(is_served))
+            },
             seat: self.schedule.synced.then_some(self.seat),
             is_active,
             has_concentrator: *has_concentrator,
@@ -108,6 +111,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             is_unheard,
             lacks_new_ticket,
             has_order,
+            is_served,
             headroom: [claim.up_w, claim.down_w],
             meter: claim.meter,
             held_by: self.orders.held_by(),
@@ -147,6 +151,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[cold]
     pub(super) fn ask_again(&mut self, now: DeviceTime, after_ms: u64) {
         let contacts = self.contacts_mut();
+        contacts.greeter.on_asked();
         contacts.next_routine = contacts.next_routine.min(contacts.greeter.last().at.plus_ms(after_ms));
         self.greet_at = now;
     }
@@ -271,7 +276,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             // Commands go to the slowest links first, so the relays must hear when this one turns out to be quick.
             let was_misstated = 2 * round_trip_ms + SLOW_MS / 3 < usual_ms;
             if !(was_misstated || is_adopted && round_trip_ms > SLOW_MS) {
-                self.contacts_mut().greeter.pending &= !(1 << relay);
+                self.contacts_mut().greeter.on_good_answer(relay);
             }
         }
         if !attempt.is_answered {

@@ -74,6 +74,43 @@ fn the_death_of_a_relay_or_a_silence_of_commands_is_no_event_for_a_fleet() {
 }
 
 #[test]
+fn while_commands_come_neither_late_acks_nor_unanswered_hellos_make_it_hurry_or_go_direct() {
+    for (rank, answers) in
+        [(u8::MAX, [true; 2]), (0, [true; 2]), (u8::MAX, [true, false]), (0, [true, false])]
+    {
+        let mut bench = Bench::served(SEAT, rank);
+        (bench.answers, bench.dead) = (answers, vec![2]);
+        let mut greetings = 0;
+        for _ in 0..128 {
+            greetings += usize::from(bench.hellos(1, [false, true]) != [0]);
+            assert!(
+                bench.wires.sent.iter().all(|(_, bundled, frame)| *bundled || Hello::peek(frame).is_err())
+            );
+        }
+        assert!((7..=10).contains(&greetings), "{greetings} for {rank}, {answers:?}");
+    }
+}
+
+#[test]
+fn it_leaves_a_concentrator_that_only_brings_commands_before_its_ticket_ends() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.answers = [true, false];
+    for _ in 0..400 {
+        bench.hellos(1, [false, true]);
+        assert!(bench.activation().is_some());
+    }
+}
+
+#[test]
+fn a_lost_hello_with_a_new_baseline_is_repeated_soon_although_commands_come() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.hellos(40, [false, true]);
+    bench.answers = [false; 2];
+    bench.device.set_claim(bench.now, Claim { baseline_w: 5000, ..BATTERY });
+    assert!(bench.hellos(6, [false, true]).iter().sum::<usize>() >= 3);
+}
+
+#[test]
 fn a_concentrators_devices_greet_in_ten_groups_two_seconds_apart() {
     let greets_at = |index| {
         let mut bench = Bench::served(Seat { feeder: 7, index }, u8::MAX);
