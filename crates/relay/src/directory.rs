@@ -7,7 +7,7 @@ use nordlicht_core::Roster;
 use nordlicht_wire::{DeviceId, Seat};
 use rustc_hash::FxHashMap;
 
-/// So many hash tables, since votes wait while one grows or is swept.
+/// So many hash tables, since hellos wait while one grows or is swept.
 const SHARD_BITS: u32 = 8;
 
 pub struct Directory {

@@ -1,4 +1,4 @@
-//! Runs a relay: one thread for other nodes, one for what devices send, and its [`Senders`] for commands.
+//! Runs a relay: one thread for other nodes, one for votes, one for hellos and the census, and its [`Senders`] for commands.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,14 +15,16 @@ use nordlicht_wire::{Key, RegionId, Reminder, Vote};
 use crate::address_book::AddressBook;
 use crate::key_list::OwnList;
 use crate::senders::Senders;
-use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
+use crate::{DeviceClocks, Dispatch, Electorate, Found, Heard, Misdirected, Reception, Relay, Teller};
 
-/// Votes and hellos come by the thousand each second, and are taken in rounds, one before each digest. A vote that is
-/// news starts a round at once. It ends when no vote waits, or after so long.
+/// Votes come by the thousand each second, and are taken in rounds, one before each digest. A vote that is news starts a
+/// round at once. It ends when no vote waits, or after so long.
 const LONGEST_ROUND: Duration = Duration::from_millis(2);
-/// Each of these has a socket of its own, so no storm of hellos holds up a vote.
+/// Each of these has a socket of its own, and the next one is for hellos.
 const LANES: &[u8] = &[Vote::NEWS, Vote::CALM];
 const LANE_SLOTS: usize = 64;
+/// Between two rounds of hellos. A hello's wait skews its device's clock by half as much.
+const RECEPTION_PAUSE: Duration = Duration::from_millis(10);
 /// Between rounds, while it lacks the time.
 const TIMELESS_PAUSE: Duration = Duration::from_millis(4);
 const IDLE: Duration = Duration::from_millis(20);
@@ -33,8 +35,28 @@ const COUNTING: Duration = Duration::from_millis(200);
 struct Membership {
     map: Arc<ClusterMap>,
     roster: Arc<Roster>,
-    /// One instant on both clocks, once the coordinators are sure of the time.
-    clocks: Option<(Mono, ClusterTime)>,
+    /// Once the coordinators are sure of the time.
+    clocks: Option<Clocks>,
+}
+
+/// One instant on both clocks.
+#[derive(Clone, Copy)]
+struct Clocks(Mono, ClusterTime);
+
+impl Clocks {
+    fn read(self, node: &Handle) -> (Mono, ClusterTime) {
+        let now = node.now();
+        (now, ClusterTime(self.1.0 + now.since(self.0).as_micros() as u64))
+    }
+}
+
+/// What the other threads have for the teller's. None holds the lock for longer than it takes to put that in.
+#[derive(Default)]
+struct ForTeller {
+    clocks: Option<Clocks>,
+    estimates: BTreeMap<RegionId, u16>,
+    electorate: Option<Arc<Electorate>>,
+    votes: Misdirected,
 }
 
 struct Shared {
@@ -46,7 +68,8 @@ struct Shared {
     found: Mutex<Vec<Found>>,
     detours: Mutex<Vec<Found>>,
     census: Mutex<Vec<(NodeId, CensusMessage)>>,
-    estimates: Mutex<BTreeMap<RegionId, u16>>,
+    heard: Mutex<Heard>,
+    for_teller: Mutex<ForTeller>,
     key_list: Mutex<OwnList>,
     reception_counters: Mutex<Report>,
     senders: Senders,
@@ -73,11 +96,12 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         found: Mutex::default(),
         detours: Mutex::default(),
         census: Mutex::default(),
-        estimates: Mutex::default(),
+        heard: Mutex::default(),
+        for_teller: Mutex::default(),
         key_list: Mutex::default(),
         reception_counters: Mutex::new(Report { is_starting: true, ..Report::default() }),
     };
-    let reception = Reception::new(node.id, node.boot, key);
+    let (teller, reception) = (Teller::new(key.clone()), Reception::new(node.id, node.boot, key));
     let mut relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
     relay.key_list = OwnList::new(config.secrets.key_list()?);
     let book = AddressBook::open(node.disk(), shared.node.wall())?;
@@ -88,7 +112,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 let send = move || shared.senders.run(&shared.node, index);
                 Builder::new().name("commands".into()).spawn_scoped(scope, send).map(drop)
             })
-            .and_then(|()| {
+            .and_then(|()| Builder::new().name("votes".into()).spawn_scoped(scope, || shared.tell(teller)))
+            .and_then(|_| {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
             });
         if started.is_ok() {
@@ -132,14 +157,17 @@ impl Shared {
             if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
                 node.set_peers(map);
                 book.tick((now, self.node.wall()), (node.id.index, map), || self.senders.dispatch());
-                let clocks = member.time_for_devices(now).map(|time| (now, time));
+                let clocks = member.time_for_devices(now).map(|time| Clocks(now, time));
                 *lock(&self.membership) =
                     Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
+                let mut for_teller = lock(&self.for_teller);
+                for_teller.clocks = clocks;
+                for_teller.estimates.append(&mut relay.estimates);
+                drop(for_teller);
                 if clocks.is_some() {
                     lock(&self.found).append(&mut relay.found);
                     lock(&self.detours).append(&mut relay.detours);
                     lock(&self.census).append(&mut relay.census);
-                    lock(&self.estimates).extend(std::mem::take(&mut relay.estimates));
                 } else if member.has_its_tables() {
                     let mut device_clocks = lock(&self.device_clocks);
                     relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
@@ -172,139 +200,171 @@ impl Shared {
         node.flush(&mut out);
     }
 
-    fn receive(&self, mut reception: Reception) {
-        let (mut arrived, mut replies) =
-            (RecvBatch::new((LANES.len() + 1) * LANE_SLOTS), SendBatch::default());
-        let (mut out, mut counted) = (Outbox::default(), Mono(0));
+    fn tell(&self, mut teller: Teller) {
+        let (mut arrived, mut out) = (RecvBatch::new(LANE_SLOTS), Outbox::default());
         while !self.node.stopping() {
-            let membership = lock(&self.membership).clone();
-            reception.key_list = *lock(&self.key_list);
-            let [earliest, latest] = if let Some(Membership { map, roster, clocks: Some(clocks) }) =
-                membership
-            {
-                reception.configure(&map, &roster);
-                reception.on_own_restore(self.own_restore.load(Relaxed));
-                let (now, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
-                detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
-                for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {
-                    reception.on_estimate(region, mhz);
-                }
-                let read_clocks = || {
-                    let now = self.node.now();
-                    (now, ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64))
-                };
-                let (now, time) =
-                    take_round(&self.socket, &mut reception, read_clocks, &mut arrived, &mut replies);
-                self.is_replaced.store(reception.is_replaced(now), Relaxed);
-                reception.digest(now, time, &mut out);
-                self.node.flush(&mut out);
-                let found = std::mem::take(&mut *lock(&self.found));
-                for found in found {
-                    reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
-                }
-                reception.dismiss(now, |to, frame| replies.bundle(to, frame));
-                self.socket.send(&mut replies);
-                let census = std::mem::take(&mut *lock(&self.census));
-                for (from, message) in census {
-                    // A copied ticket's life counts from a time after it came.
-                    reception.on_census(self.node.now(), from, message, &mut out);
-                }
-                reception.tick(now, time, &mut out);
-                self.node.flush(&mut out);
-                if let Some((region, deliveries)) = reception.relist(now) {
-                    self.senders.dispatch().set_deliveries(region, deliveries);
-                }
-                if now.since(counted) >= COUNTING {
-                    counted = now;
-                    reception.add_counters(now, &mut lock(&self.reception_counters));
-                }
-                reception.next_round()
-            } else {
-                self.socket.recv(&mut arrived);
-                let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
-                for (from, datagram) in arrived.iter() {
-                    device_clocks.on_datagram(now, datagram);
-                    reception.on_datagram_without_time(now, datagram, |frame| replies.bundle(from, frame));
-                }
-                self.socket.send(&mut replies);
-                [now, now + TIMELESS_PAUSE]
+            let mut given = lock(&self.for_teller);
+            let ready = given.clocks.zip(given.electorate.clone());
+            let (estimates, votes) = (std::mem::take(&mut given.estimates), std::mem::take(&mut given.votes));
+            drop(given);
+            let Some((clocks, electorate)) = ready.filter(|_| !self.is_replaced.load(Relaxed)) else {
+                self.read_votes_for_their_time(&mut arrived);
+                continue;
             };
-            if !arrived.is_full() {
+            teller.configure(&electorate);
+            estimates.into_iter().for_each(|(region, mhz)| teller.on_estimate(region, mhz));
+            let (now, time) = clocks.read(&self.node);
+            votes.arrivals(now).for_each(|arrival| teller.on_datagram(now, time, arrival));
+            let (now, time, is_drained) =
+                take_votes(&self.socket, &mut teller, || clocks.read(&self.node), &mut arrived);
+            let [earliest, latest] = teller.digest(now, time, &mut out);
+            self.node.flush(&mut out);
+            teller.tidy(now, time);
+            // The reception may have lost its core while it held the lock.
+            if let Ok(mut heard) = self.heard.try_lock() {
+                heard.append(&mut teller.heard);
+            }
+            if is_drained {
                 thread::sleep(earliest.since(self.node.now()));
                 let news = self.socket.fds().next().expect("it has the first lane");
                 wait_readable(&[news], latest.since(self.node.now()));
             }
         }
     }
-}
 
-/// Reads until no vote waits, and returns when that was. The last replies are left to send, after the digest.
-fn take_round(
-    socket: &DeviceSocket,
-    reception: &mut Reception,
-    mut read_clocks: impl FnMut() -> (Mono, ClusterTime),
-    arrived: &mut RecvBatch,
-    replies: &mut SendBatch,
-) -> (Mono, ClusterTime) {
-    let (began, _) = read_clocks();
-    loop {
-        socket.recv(arrived);
-        let (now, time) = read_clocks();
-        if take_batch(reception, now, time, arrived, replies) < LANE_SLOTS
-            || now.since(began) >= LONGEST_ROUND
-        {
-            return (now, time);
+    /// While the relay lacks the time, or has been replaced, no vote is passed on.
+    fn read_votes_for_their_time(&self, arrived: &mut RecvBatch) {
+        let mut is_drained = true;
+        for lane in 0..LANES.len() {
+            self.socket.recv_part(lane, arrived);
+            let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
+            arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
+            is_drained &= !arrived.is_full();
         }
-        socket.send(replies);
+        if is_drained {
+            thread::sleep(TIMELESS_PAUSE);
+        }
+    }
+
+    fn receive(&self, mut reception: Reception) {
+        let (mut arrived, mut replies) = (RecvBatch::new(LANE_SLOTS), SendBatch::default());
+        let (mut out, mut counted) = (Outbox::default(), Mono(0));
+        while !self.node.stopping() {
+            let membership = lock(&self.membership).clone();
+            reception.key_list = *lock(&self.key_list);
+            let Some(Membership { map, roster, clocks: Some(clocks) }) = membership else {
+                self.socket.recv_part(LANES.len(), &mut arrived);
+                let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
+                for (from, datagram) in arrived.iter() {
+                    device_clocks.on_datagram(now, datagram);
+                    reception.on_datagram_without_time(now, datagram, |frame| replies.bundle(from, frame));
+                }
+                drop(device_clocks);
+                self.socket.send(&mut replies);
+                if !arrived.is_full() {
+                    thread::sleep(TIMELESS_PAUSE);
+                }
+                continue;
+            };
+            reception.configure(&map, &roster);
+            reception.on_own_restore(self.own_restore.load(Relaxed));
+            let (began, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
+            detours.into_iter().for_each(|detour| reception.on_detour(began, detour));
+            let (heard, found) =
+                (std::mem::take(&mut *lock(&self.heard)), std::mem::take(&mut *lock(&self.found)));
+            self.socket.recv_part(LANES.len(), &mut arrived);
+            let (now, time) = clocks.read(&self.node);
+            take_hellos(&mut reception, now, time, &arrived, &mut replies);
+            reception.on_heard(now, time, heard, |to, frame| replies.bundle(to, frame));
+            for found in found {
+                reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
+            }
+            reception.dismiss(now, |to, frame| replies.bundle(to, frame));
+            self.is_replaced.store(reception.is_replaced(now), Relaxed);
+            let mut for_teller = lock(&self.for_teller);
+            for_teller.votes.append(&mut reception.votes);
+            let former = for_teller.electorate.replace(reception.electorate().clone());
+            drop((for_teller, former));
+            self.socket.send(&mut replies);
+            let census = std::mem::take(&mut *lock(&self.census));
+            for (from, message) in census {
+                // A copied ticket's life counts from a time after it came.
+                reception.on_census(self.node.now(), from, message, &mut out);
+            }
+            reception.tick(now, &mut out);
+            self.node.flush(&mut out);
+            if let Some((region, deliveries)) = reception.relist(now) {
+                self.senders.dispatch().set_deliveries(region, deliveries);
+            }
+            if now.since(counted) >= COUNTING {
+                counted = now;
+                reception.add_counters(now, &mut lock(&self.reception_counters));
+            }
+            if !arrived.is_full() {
+                thread::sleep((began + RECEPTION_PAUSE).since(self.node.now()));
+            }
+        }
     }
 }
 
-/// Returns how many of the datagrams were votes. The others are taken by source, so that the welcomes for one
-/// concentrator leave together.
-fn take_batch(
+/// Reads until no vote waits or the round's time is up. Returns when that was, and whether no vote waits.
+fn take_votes(
+    socket: &DeviceSocket,
+    teller: &mut Teller,
+    mut read_clocks: impl FnMut() -> (Mono, ClusterTime),
+    arrived: &mut RecvBatch,
+) -> (Mono, ClusterTime, bool) {
+    let (mut now, mut time) = read_clocks();
+    let (began, mut may_have_more) = (now, [true; LANES.len()]);
+    while may_have_more.contains(&true) && now.since(began) < LONGEST_ROUND {
+        // News is read last, so that none of it is older than the digest.
+        for lane in (0..LANES.len()).rev() {
+            socket.recv_part(lane, arrived);
+            (now, time) = read_clocks();
+            teller.prefetch(arrived.iter().map(|(_, datagram)| datagram));
+            arrived.iter_with_age().for_each(|arrival| teller.on_datagram(now, time, arrival));
+            may_have_more[lane] = arrived.is_full();
+        }
+    }
+    (now, time, !may_have_more.contains(&true))
+}
+
+/// Takes the datagrams by source, so that the welcomes for one concentrator leave together.
+fn take_hellos(
     reception: &mut Reception,
     now: Mono,
     time: ClusterTime,
     arrived: &RecvBatch,
     replies: &mut SendBatch,
-) -> usize {
+) {
     reception.on_batch(now, arrived.is_full());
     reception.prefetch(now, arrived.iter().map(|(_, datagram)| datagram));
-    let mut others = Vec::new();
-    for arrival @ (_, _, datagram) in arrived.iter_with_age() {
-        if matches!(datagram.first(), Some(&(Vote::NEWS | Vote::CALM))) {
-            reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
-        } else {
-            others.push(arrival);
-        }
-    }
-    others.sort_by_key(|(from, ..)| *from);
-    for &arrival in &others {
+    let mut arrivals = Vec::from_iter(arrived.iter_with_age());
+    arrivals.sort_by_key(|(from, ..)| *from);
+    for arrival in arrivals {
         reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
     }
-    arrived.len() - others.len()
 }
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::Role;
     use nordlicht_wire::MasterKey;
 
     use super::*;
 
     #[test]
-    fn a_round_leaves_no_vote_behind_its_digest_unless_it_runs_out_of_time() {
+    fn a_round_leaves_no_vote_behind_its_digest_unless_it_runs_out_of_time_and_takes_no_hello() {
         for (batch_time, left) in [(Duration::ZERO, 0), (LONGEST_ROUND, 9)] {
             let socket = DeviceSocket::bind(([127, 0, 0, 1], 0).into()).unwrap().sorted(LANES).unwrap();
+            socket.send_to(socket.local_addr(), &[nordlicht_wire::Kind::Hello as u8]);
             socket.send_to_many(&[Vote::CALM; Vote::LEN], [socket.local_addr(); LANE_SLOTS + 9]);
-            let mut reception = Reception::new(Role::Relay.node(0), 1, MasterKey([1; 32]));
-            let (mut arrived, mut now) = (RecvBatch::new(3 * LANE_SLOTS), Mono(0));
+            let (mut arrived, mut now) = (RecvBatch::new(LANE_SLOTS), Mono(0));
             let read_clocks = || {
                 now = now + batch_time;
                 (now, ClusterTime(now.0))
             };
-            take_round(&socket, &mut reception, read_clocks, &mut arrived, &mut SendBatch::default());
-            assert_eq!(socket.recv(&mut arrived), left);
+            take_votes(&socket, &mut Teller::new(MasterKey([1; 32])), read_clocks, &mut arrived);
+            assert_eq!([0, 1, 2].map(|lane| socket.recv_part(lane, &mut arrived)), [0, left, 1]);
         }
     }
 }

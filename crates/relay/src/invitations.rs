@@ -3,10 +3,12 @@
 //! A quota travels in commands, and those need votes. So a relay that hears too few tells meters a rank that is within
 //! the nominal quota. Controllers are still told the true one, and choose which votes they take.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nordlicht_core::Mono;
 use nordlicht_core::panel::NOMINAL_QUOTA;
+use nordlicht_core::{Mono, lock};
 use nordlicht_wire::Seat;
 use rustc_hash::FxHashSet;
 
@@ -18,15 +20,19 @@ const MOST_INVITED: usize = 1024;
 /// in a time in which each of them greets again.
 const MEMORY: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
+/// One region's. The reception and the teller each have a clone, and share what it knows.
+#[derive(Clone, Default)]
 pub struct Invitations {
-    /// The members' votes since some time, and until when they count as ample.
-    votes: (Mono, u32),
-    ample_until: Mono,
-    invited: (Mono, FxHashSet<Seat>),
-    /// Both numbers are halved so many times.
+    shared: Arc<Shared>,
+    /// [`AMPLE_VOTES`] and [`MOST_INVITED`] are halved so many times.
     halvings: u32,
-    members: f32,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Until this [`Mono`], nobody is invited, so nobody takes the lock.
+    ample_until: AtomicU64,
+    invited: Mutex<(Mono, FxHashSet<Seat>)>,
 }
 
 impl Invitations {
@@ -35,41 +41,53 @@ impl Invitations {
         self.halvings = if share > 0.0 { ((0.25 / share).log2() as u32).min(AMPLE_VOTES.ilog2()) } else { 0 };
     }
 
-    /// Takes the share of the region's meters that are members. Once that has halved, the votes so far say little.
-    pub fn set_members(&mut self, share: f32) {
-        if 2.0 * share <= std::mem::replace(&mut self.members, share) {
-            (self.votes, self.ample_until) = Default::default();
-        }
-    }
-
-    #[inline]
-    pub fn on_vote(&mut self, now: Mono, rank: u8) {
-        if now.since(self.votes.0) >= PERIOD {
-            self.votes = (now, 0);
-        }
-        self.votes.1 += u32::from(rank < NOMINAL_QUOTA);
-        if self.votes.1 == AMPLE_VOTES >> self.halvings {
-            self.ample_until = now + 2 * PERIOD;
-        }
-    }
-
     /// The rank to tell a meter that has this one.
-    pub fn rank(&mut self, now: Mono, seat: Seat, rank: u8) -> u8 {
+    pub fn rank(&self, now: Mono, seat: Seat, rank: u8) -> u8 {
         if rank >= NOMINAL_QUOTA && self.invites(now, seat) { rank / NOMINAL_QUOTA } else { rank }
     }
 
     /// Whether a meter beyond the nominal quota is to vote. It may have been told so before this relay's start.
-    pub fn invites(&mut self, now: Mono, seat: Seat) -> bool {
-        if now < self.ample_until {
+    pub fn invites(&self, now: Mono, seat: Seat) -> bool {
+        if now.0 < self.shared.ample_until.load(Relaxed) {
             return false;
         }
-        if now.since(self.invited.0) >= MEMORY {
-            self.invited = (now, FxHashSet::default());
+        let (since, invited) = &mut *lock(&self.shared.invited);
+        if now.since(*since) >= MEMORY {
+            (*since, *invited) = (now, FxHashSet::default());
         }
-        if self.invited.1.len() < MOST_INVITED >> self.halvings {
-            self.invited.1.insert(seat);
+        if invited.len() < MOST_INVITED >> self.halvings {
+            invited.insert(seat);
         }
-        self.invited.1.contains(&seat)
+        invited.contains(&seat)
+    }
+}
+
+/// Counts the votes of one region's members, and ends the invitations while those are ample.
+#[derive(Default)]
+pub struct Turnout {
+    since: Mono,
+    votes: u32,
+    members: f32,
+}
+
+impl Turnout {
+    /// Takes the share of the region's meters that are members. Once that has halved, the votes so far say little.
+    pub fn set_members(&mut self, share: f32, invitations: &Invitations) {
+        if 2.0 * share <= std::mem::replace(&mut self.members, share) {
+            (self.since, self.votes) = Default::default();
+            invitations.shared.ample_until.store(0, Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn on_vote(&mut self, now: Mono, rank: u8, invitations: &Invitations) {
+        if now.since(self.since) >= PERIOD {
+            (self.since, self.votes) = (now, 0);
+        }
+        self.votes += u32::from(rank < NOMINAL_QUOTA);
+        if self.votes == AMPLE_VOTES >> invitations.halvings {
+            invitations.shared.ample_until.store((now + 2 * PERIOD).0, Relaxed);
+        }
     }
 }
 
@@ -79,15 +97,15 @@ mod tests {
 
     #[test]
     fn a_bounded_number_are_invited_and_only_while_members_are_few() {
-        let (mut invitations, now) = (Invitations::default(), Mono(100_000_000));
-        let mut told = |index, rank| invitations.rank(now, Seat { feeder: 0, index }, rank);
+        let (invitations, mut turnout, now) = (Invitations::default(), Turnout::default(), Mono(100_000_000));
+        let told = |index, rank| invitations.rank(now, Seat { feeder: 0, index }, rank);
         assert_eq!([3, 16, 254, 255].map(|rank| told(0, rank)), [3, 1, 15, 15]);
         assert_eq!((0..5000).filter(|index| told(*index, 200) < NOMINAL_QUOTA).count(), MOST_INVITED);
 
         let seat = Seat { feeder: 0, index: 0 };
-        (0..5000).for_each(|_| invitations.on_vote(now, 200));
+        (0..5000).for_each(|_| turnout.on_vote(now, 200, &invitations.clone()));
         assert_eq!(invitations.rank(now, seat, 200), 12);
-        (0..AMPLE_VOTES).for_each(|_| invitations.on_vote(now, 3));
+        (0..AMPLE_VOTES).for_each(|_| turnout.on_vote(now, 3, &invitations.clone()));
         assert_eq!(invitations.rank(now, seat, 200), 200);
         assert_eq!(invitations.rank(now + 2 * PERIOD, seat, 200), 12);
     }

@@ -1,10 +1,12 @@
-//! The relay, in three parts that share no queue, so that a driver can give each its own threads.
+//! The relay, in four parts that share no queue, so that a driver can give each its own threads.
 //!
-//! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
+//! [`Relay`] talks to other nodes, the [`Teller`] takes devices' votes, the [`Reception`] answers their hellos, and
+//! [`Dispatch`] sends them commands.
 
 mod address_book;
 pub mod census;
 pub mod cli;
+mod counters;
 mod detours;
 mod device_clocks;
 pub mod digester;
@@ -12,6 +14,7 @@ mod directory;
 mod dismissals;
 mod dispatch;
 mod driver;
+mod electorate;
 mod handover;
 mod held;
 mod hello_limiter;
@@ -25,6 +28,7 @@ mod round_trips;
 mod senders;
 mod slowest;
 mod subscriptions;
+mod teller;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -33,6 +37,7 @@ use std::ops::DerefMut;
 
 pub use device_clocks::DeviceClocks;
 pub use dispatch::{Batch, Dispatch, Group};
+pub use electorate::Electorate;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
@@ -41,6 +46,7 @@ use nordlicht_core::message::roster::{EnrolmentMessage, RosterAnswer};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{DeviceId, RegionId, Seat};
 pub use reception::Reception;
+pub use teller::{Heard, Misdirected, Teller};
 
 use self::handover::Handover;
 use self::key_list::OwnList;
@@ -61,7 +67,7 @@ pub struct Relay {
     pub detours: Vec<Found>,
     /// And this, for [`Reception::on_census`].
     pub census: Vec<(NodeId, CensusMessage)>,
-    /// And this, for [`Reception::on_estimate`].
+    /// And this, for [`Teller::on_estimate`].
     pub estimates: BTreeMap<RegionId, u16>,
     /// And this: the version of a restore, and the places that it has taken relays from.
     pub former_relays: Option<(u64, Vec<SocketAddr>)>,

@@ -1,4 +1,4 @@
-//! Everything that comes up to a relay from devices: hellos and votes.
+//! All that devices send to a relay, but for their votes. Above all, it answers hellos.
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -7,32 +7,30 @@ use std::time::Duration;
 
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::{ControlMessage, Listener};
-use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::panel::{Panel, region_sizes};
-use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{
     FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, ListedServer, MasterKeys, Place, RegionId,
-    Rejected, Reminder, Seat, ServerList, Values, Vote, Welcome, frames,
+    Rejected, Reminder, Seat, ServerList, Vote, Welcome, frames,
 };
 use rustc_hash::FxHashMap;
 
 use crate::Found;
 use crate::census::Census;
+use crate::counters::Counters;
 use crate::detours::Detours;
-use crate::digester::Digester;
 use crate::directory::Directory;
 use crate::dismissals::Dismissals;
 use crate::dispatch::Group;
+use crate::electorate::{Constituency, Electorate};
 use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
 use crate::histories::Histories;
-use crate::invitations::Invitations;
 use crate::key_list::OwnList;
 use crate::lookups::Lookups;
 use crate::round_trips::RoundTrips;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
-use crate::voters::{NoVoter, Voter, Voters};
+use crate::teller::{Heard, Misdirected};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
@@ -81,27 +79,10 @@ fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
 struct Region {
     /// Those in `Reception::feeders`.
     feeders: Vec<FeederId>,
-    panel: Panel,
-    invitations: Invitations,
     listed_at: Mono,
     listed: usize,
     changed: bool,
-    controllers: Vec<NodeId>,
     next_deposit: Mono,
-}
-
-#[derive(Default)]
-struct Counters {
-    hellos: u64,
-    shed_hellos: u64,
-    lookups: u64,
-    old_key_hellos: u64,
-    votes: u64,
-    malformed: u64,
-    forged: u64,
-    replayed: u64,
-    not_enrolled: u64,
-    stray_votes: u64,
 }
 
 pub struct Reception {
@@ -120,9 +101,9 @@ pub struct Reception {
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
     regions: Vec<Region>,
-    voters: Voters,
-    digester: Digester,
-    next_round: [Mono; 2],
+    electorate: Arc<Electorate>,
+    /// The driver drains this, for [`crate::Teller::on_datagram`].
+    pub votes: Misdirected,
     /// The next welcome's nonce.
     unique: u128,
     /// The current second, and the refusals sent in it.
@@ -151,9 +132,8 @@ impl Reception {
             feeders: FxHashMap::default(),
             guest_seats: 0,
             regions: Vec::new(),
-            voters: Voters::default(),
-            digester: Digester::default(),
-            next_round: [Mono(0); 2],
+            electorate: Arc::default(),
+            votes: Misdirected::default(),
             unique: u128::from(boot) << 16,
             refusals: (0, 0),
             counters: Counters::default(),
@@ -171,34 +151,21 @@ impl Reception {
         }
         if !Arc::ptr_eq(&self.roster, roster) {
             self.directory.on_new_roster();
-            self.voters.on_new_roster();
             self.dismissals.on_roster(&self.roster, roster);
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         self.census.configure(map, roster);
-        let sizes = region_sizes(roster);
-        let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
-        let mut shares = vec![0.0; sizes.len()];
-        self.regions.resize_with(sizes.len(), Region::default);
-        for (region, panel) in self.regions.iter_mut().zip(sizes.iter().copied().map(Panel::of)) {
-            region.panel = panel;
-            region.invitations.set_members(panel.share(Vote::NOMINAL_QUOTA.into()));
-            region.changed = true;
-        }
+        self.electorate = Arc::new(self.electorate.succeeded(self.me, map, roster));
+        self.regions.resize_with(self.electorate.regions.len(), Region::default);
+        self.regions.iter_mut().for_each(|region| region.changed = true);
         for (&id, feeder) in &mut self.feeders {
             feeder.follow(self.me, id, map);
         }
-        for (placement, roll) in map.placements.iter().zip(roster.feeders()) {
-            let (region, sides) =
-                (usize::from(roll.region), placement.relays.iter().filter(|it| **it == self.me.index));
-            shares[region] +=
-                sides.count() as f32 / 2.0 * roll.open().max(1) as f32 / sizes[region].max(1) as f32;
-        }
-        self.regions.iter_mut().zip(&shares).for_each(|(region, share)| region.invitations.set_share(*share));
-        let lines = Vec::from_iter(ids.map(|region| homes.controllers(region)));
-        self.digester.configure(&lines);
-        self.regions.iter_mut().zip(lines).for_each(|(region, line)| region.controllers = line);
-        self.digester.serve(&shares);
+    }
+
+    /// For [`crate::Teller::configure`].
+    pub fn electorate(&self) -> &Arc<Electorate> {
+        &self.electorate
     }
 
     /// Says whether more datagrams wait behind those that come next.
@@ -208,14 +175,11 @@ impl Reception {
 
     /// Starts loading what these datagrams will need. Each frame waits for memory several times, unless many wait at once.
     pub fn prefetch<'a>(&self, now: Mono, datagrams: impl Iterator<Item = &'a [u8]>) {
-        let (mut greeting, may_shed) = (Vec::new(), self.hello_limiter.is_pressed(now));
-        for datagram in datagrams {
-            if let Ok(seat) = Vote::peek(datagram) {
-                self.voters.prefetch(seat);
-            } else if !may_shed && greeting.len() < PREFETCHED_HELLOS {
-                greeting.extend(datagram.chunks(Hello::LEN).flat_map(Hello::peek).map(|it| it.device));
-            }
+        if self.hello_limiter.is_pressed(now) {
+            return;
         }
+        let hellos = datagrams.flat_map(|datagram| datagram.chunks(Hello::LEN).flat_map(Hello::peek));
+        let greeting = Vec::from_iter(hellos.map(|it| it.device).take(PREFETCHED_HELLOS));
         for seat in Vec::from_iter(greeting.iter().filter_map(|device| self.directory.last_seat(*device))) {
             self.feeders.get(&seat.feeder).inspect(|feeder| feeder.subscriptions.prefetch(seat.index));
             self.census.prefetch(seat);
@@ -250,7 +214,8 @@ impl Reception {
                     self.on_hello(now, time, (from, frame), sheds, &mut reply)
                 }
                 Kind::Vote => {
-                    self.on_vote(now, ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame)
+                    self.votes.keep(now, (from, age, frame));
+                    Ok(())
                 }
                 Kind::FeederRegion => FeederRegion::parse(frame).map(|FeederRegion { feeder, region }| {
                     if let (None, Some(roll)) = (region, self.roster.roll(feeder)) {
@@ -259,11 +224,22 @@ impl Reception {
                 }),
                 _ => Err(Rejected::Malformed),
             });
-            match outcome {
-                Ok(()) => {}
-                Err(Rejected::Malformed) => self.counters.malformed += 1,
-                Err(Rejected::Forged) => self.counters.forged += 1,
-            }
+            self.counters.note(outcome);
+        }
+    }
+
+    /// Takes what the teller has for it. `reply` gets each frame, and where it goes.
+    pub fn on_heard(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        Heard { voters, others, counters }: Heard,
+        mut reply: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        self.counters += counters;
+        voters.into_iter().for_each(|(seat, device)| self.census.on_vote(now, seat, device));
+        for arrival in others.arrivals(now) {
+            self.on_datagram(now, time, arrival, |frame| reply(arrival.0, frame));
         }
     }
 
@@ -320,10 +296,6 @@ impl Reception {
         self.detours.set(now, device, seat);
     }
 
-    pub fn on_estimate(&mut self, region: RegionId, mhz: u16) {
-        self.digester.on_estimate(region, mhz);
-    }
-
     pub fn on_census(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         self.census.on_message(now, from, message, out);
         // So no coordinator is asked about a device that has greeted the other relay.
@@ -332,17 +304,9 @@ impl Reception {
             .for_each(|(device, seat)| self.directory.hear_of(device, seat, &self.roster));
     }
 
-    /// Sends the digests that are due. They say that every vote which arrived until now has been passed on.
-    pub fn digest(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
-        self.next_round = [now + self.digester.rest(time), now + self.digester.due_in(time)];
-    }
-
-    /// [`Self::digest`], and all that is less urgent. Call it after each round of datagrams.
-    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        self.digest(now, time, out);
+    /// Call it after each round of datagrams.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.census.tick(now, out);
-        self.voters.tidy(now, time.window());
         self.round_trips.age(now);
         self.directory.sweep(&self.roster);
         if let Some(map) = &self.map {
@@ -359,19 +323,15 @@ impl Reception {
         region.next_deposit = now + DEPOSIT;
         let all = region.feeders.iter().flat_map(|id| self.feeders[id].subscriptions.concentrators(now, *id));
         for part in ControlMessage::listeners(id, &Vec::from_iter(all)) {
-            region.controllers.iter().for_each(|to| out.send(*to, Message::Control(part.clone())));
+            let controllers = &self.electorate.regions[usize::from(id)].controllers;
+            controllers.iter().for_each(|to| out.send(*to, Message::Control(part.clone())));
         }
-    }
-
-    /// The next round of datagrams is due at the second time, or from the first on once a vote has jumped.
-    pub fn next_round(&self) -> [Mono; 2] {
-        self.next_round
     }
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
     pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Listener]>)> {
         let due = (0..=RegionId::MAX).zip(&mut self.regions).filter(|(_, region)| {
-            // Listing holds up votes, so a long list is made less often.
+            // Listing holds up hellos, so a long list is made less often.
             let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
             let is_served = !region.feeders.is_empty() || region.listed > 0;
             is_served && now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
@@ -396,33 +356,8 @@ impl Reception {
     }
 
     pub fn add_counters(&self, now: Mono, report: &mut Report) {
-        let Counters {
-            hellos,
-            shed_hellos,
-            lookups,
-            old_key_hellos,
-            votes,
-            malformed,
-            forged,
-            replayed,
-            not_enrolled,
-            stray_votes,
-        } = self.counters;
-        let counters = [
-            ("relay_hellos", hellos),
-            ("relay_shed_hellos", shed_hellos),
-            ("relay_lookups", lookups),
-            ("relay_hellos_with_old_keys", old_key_hellos),
-            ("relay_votes", votes),
-            ("relay_refused_malformed", malformed),
-            ("relay_refused_forged", forged),
-            ("relay_refused_replayed", replayed),
-            ("relay_refused_not_enrolled", not_enrolled),
-            ("relay_refused_stray_votes", stray_votes),
-            ("relay_refused_claims", self.census.disbelieved),
-            ("votes_dropped", self.digester.dropped),
-        ];
-        report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
+        self.counters.add_to(report);
+        report.counters.insert("relay_refused_claims".into(), self.census.disbelieved);
         match self.round_trips.p99_ms() {
             Some(ms) => report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0),
             None => report.gauges.remove("loop_downlink_seconds"),
@@ -437,7 +372,7 @@ impl Reception {
         *report.reached = self.census.reached();
         report.reached.obstacles.0.oversized = oversized;
         report.reached.held = self.held.report(now);
-        report.reached.frames = hellos + shed_hellos + votes;
+        report.reached.frames = self.counters.hellos + self.counters.shed_hellos + self.counters.votes;
         // Devices miss the answers to hellos that it sheds, and another relay would shed them too.
         report.reached.unreached.retain(|_| !self.hello_limiter.is_pressed(now));
     }
@@ -565,7 +500,8 @@ impl Reception {
             self.counters.hellos += 1;
             self.held.on_hello(now, seat, hello.held_by);
             self.round_trips.add(hello.round_trip_ms);
-            let rank = region.invitations.rank(now, seat, region.panel.rank(lot, time));
+            let Constituency { panel, invitations, .. } = &self.electorate.regions[usize::from(roll.region)];
+            let rank = invitations.rank(now, seat, panel.rank(lot, time));
             Some(Place {
                 seat,
                 feeder: seat.feeder,
@@ -603,46 +539,5 @@ impl Reception {
             self.counters.old_key_hellos += 1;
             reply(&list.frame(device));
         }
-    }
-
-    fn on_vote(&mut self, now: Mono, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
-        let seat = Vote::peek(frame)?;
-        let mut voter = match self.voters.find(seat, arrived.window(), &self.roster, &self.key.current) {
-            Ok(voter) => voter,
-            Err(cause) => {
-                *match cause {
-                    NoVoter::Stray => &mut self.counters.stray_votes,
-                    NoVoter::NotEnrolled => &mut self.counters.not_enrolled,
-                } += 1;
-                return Ok(());
-            }
-        };
-        let Vote { window, frequency_mhz, is_news, rests, .. } = voter.0.open(frame, &self.key)?;
-        let Voter { region, lot, device, .. } = voter.0;
-        if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
-            return Err(Rejected::Malformed);
-        }
-        // A meter that voted unasked would count for more than the others, so controllers are told its rank.
-        let Region { panel, invitations, .. } = &mut self.regions[usize::from(region)];
-        let rank = panel.rank(lot, arrived);
-        if !digest::Vote::is_fresh(seat, window, arrived)
-            || rank == u8::MAX && !invitations.invites(now, seat)
-        {
-            self.counters.stray_votes += 1;
-            return Ok(());
-        }
-        if self.voters.note(voter, window) {
-            self.counters.votes += 1;
-            self.census.on_vote(now, seat, device);
-            self.regions[usize::from(region)].invitations.on_vote(now, rank);
-            self.digester.vote(
-                region,
-                digest::Vote { seat, rank, rests, window, frequency_mhz, arrived },
-                is_news,
-            );
-        } else {
-            self.counters.replayed += 1;
-        }
-        Ok(())
     }
 }

@@ -174,7 +174,7 @@ impl Relay {
             }
         }
         let now = Mono(ms * 1000);
-        self.reception.tick(now, ClusterTime(START_US + now.0), &mut Default::default());
+        self.reception.tick(now, &mut Default::default());
         if let Some((region, deliveries)) = self.reception.relist(now) {
             self.dispatch.set_deliveries(region, deliveries);
         }

@@ -14,7 +14,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
 };
-use nordlicht_relay::{Dispatch, Reception};
+use nordlicht_relay::{Dispatch, Reception, Teller};
 use nordlicht_wire::{
     Anchor, Command, CommandHead, Epoch, FeederRegion, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat,
     SigningKey, Vote, Welcome, phase_ms,
@@ -110,7 +110,7 @@ fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
     };
     let asked = |relay: &mut Reception, ms| {
         let mut out = Outbox::default();
-        relay.tick(at(ms), TIME, &mut out);
+        relay.tick(at(ms), &mut out);
         out.0
             .iter()
             .filter(|(to, _)| to.role == Role::Coordinator)
@@ -214,17 +214,21 @@ fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
     assert!(first[..4].iter().all(|port| !second[..4].contains(port)));
 }
 
+fn teller(reception: &Reception) -> Teller {
+    let mut teller = Teller::new(KEY);
+    teller.configure(reception.electorate());
+    teller
+}
+
 /// The seats and ranks of the votes that controller 0 gets.
-fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
+fn passed_on(teller: &mut Teller) -> Vec<(Seat, u8)> {
     let mut out = Outbox::default();
-    relay.tick(at(0), TIME, &mut out);
-    let digests = out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).filter_map(
-        |(_, message)| match message {
-            Message::Control(ControlMessage::Digest(digest)) => Some(digest),
-            Message::Census(_) => None,
+    teller.digest(at(0), TIME, &mut out);
+    let digests =
+        out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).map(|(_, message)| match message {
+            Message::Control(ControlMessage::Digest(digest)) => digest,
             _ => panic!("not a digest"),
-        },
-    );
+        });
     digests.flat_map(|digest| digest.votes()).map(|vote| (vote.seat, vote.rank)).collect()
 }
 
@@ -232,7 +236,7 @@ fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
 fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
     place(&mut relay, 1, [0, 1], 200_000);
-    let (mut ranked, mut invited) = (Vec::new(), 0);
+    let (mut teller, mut ranked, mut invited) = (teller(&relay), Vec::new(), 0);
     for seat in (0..10_001)
         .map(|index| Seat { feeder: 0, index })
         .filter(|it| it.index != 6000)
@@ -254,15 +258,38 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
         };
         for signer in [seat.index + 1, seat.index, seat.index] {
             let frame = vote.seal(&KEY.device_key(signer));
-            relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame), |_| {
-                panic!("votes get no answer")
-            });
+            teller.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame));
         }
     }
-    assert_eq!(passed_on(&mut relay), ranked);
+    assert_eq!(passed_on(&mut teller), ranked);
     assert_eq!(invited, 1024, "so few members vote that others are asked to");
     let asked = ranked.iter().filter(|(_, rank)| *rank < Vote::NOMINAL_QUOTA).count();
     assert!((95..155).contains(&asked), "a fortieth of 5,000, not {asked}");
+}
+
+#[test]
+fn a_vote_and_a_hello_that_come_together_both_count_whichever_half_gets_them() {
+    let (seat, key) =
+        ((0..).map(|index| Seat { feeder: 0, index }).find(|it| phase_ms(*it) < 100).unwrap(), KEY);
+    let (key, window) = (key.device_key(seat.index), TIME.window());
+    let vote =
+        Vote { seat, boot: 1, counter: 1, is_news: false, rests: false, window, frequency_mhz: 50_000 };
+    let hello = Hello { device: seat.index, boot: 1, counter: 4, ..Hello::default() };
+    let (vote, hello) = (&vote.seal(&key)[..], &hello.seal(&key)[..]);
+    for datagram in [[vote, hello].concat(), [hello, vote].concat()] {
+        let (mut relay, mut welcomes, mut report) = (reception(0), 0, Default::default());
+        greet(&mut relay, seat.index, 2, 9, 0).unwrap();
+        let (mut teller, arrival) = (teller(&relay), (address(9), Duration::ZERO, &datagram[..]));
+        if Teller::takes(&datagram) {
+            teller.on_datagram(at(0), TIME, arrival);
+        } else {
+            relay.on_datagram(at(0), TIME, arrival, |_| welcomes += 1);
+        }
+        relay.votes.arrivals(at(0)).for_each(|arrival| teller.on_datagram(at(0), TIME, arrival));
+        relay.on_heard(at(0), TIME, std::mem::take(&mut teller.heard), |_, _| welcomes += 1);
+        relay.add_counters(at(0), &mut report);
+        assert_eq!((passed_on(&mut teller).len(), welcomes, report.counters["relay_votes"]), (1, 1, 1));
+    }
 }
 
 fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
@@ -387,9 +414,11 @@ proptest! {
     fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
         let bytes = [&[kind << 4], &rest[..]].concat();
         let (mut relay, mut dispatch) = (reception(0), dispatch());
-        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
+        let (mut teller, arrival) = (teller(&relay), (address(9), Duration::ZERO, &bytes[..]));
+        relay.on_datagram(at(0), TIME, arrival, |_| panic!("garbage was answered"));
+        teller.on_datagram(at(0), TIME, arrival);
         dispatch.push(at(0), bytes.into(), Purpose::Change, &[]);
-        prop_assert!(passed_on(&mut relay).is_empty() && relay.relist(at(0)).is_none() && dispatch.backlog() == 0);
+        prop_assert!(passed_on(&mut teller).is_empty() && relay.relist(at(0)).is_none() && dispatch.backlog() == 0);
     }
 }
 

@@ -15,7 +15,7 @@ use nordlicht_core::folder::{FolderDuty, FolderSeen};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
-use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay};
+use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay, Teller};
 use nordlicht_store::Block;
 use nordlicht_wire::SigningKey;
 use rand::Rng;
@@ -35,7 +35,7 @@ pub enum Machine {
     Gateway(Box<GatewayProcess>),
     Aggregator(Box<Aggregator>),
     Controller(Box<Controller>),
-    Relay(Box<(Relay, Reception, Dispatch, DeviceClocks)>),
+    Relay(Box<(Relay, Reception, Dispatch, DeviceClocks, Teller)>),
     Coordinator(Box<Coordinator>),
 }
 
@@ -159,6 +159,7 @@ impl Server {
                     reception,
                     Dispatch::new(boot),
                     DeviceClocks::new(me, CONTROL),
+                    Teller::new(CONTROL),
                 )))
             }
             Role::Coordinator => {
@@ -194,20 +195,23 @@ impl Server {
                 Machine::Controller(controller) => controller.on_message(now, from, *message, out),
                 Machine::Coordinator(coordinator) => coordinator.on_message(now, from, *message, out),
                 Machine::Relay(parts) => {
-                    let (relay, _, dispatch, _) = &mut **parts;
+                    let (relay, _, dispatch, ..) = &mut **parts;
                     relay.on_message(now, from, *message, || dispatch, out);
                 }
             },
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
-                let (relay, reception, _, device_clocks) = &mut **parts;
+                let (relay, reception, _, device_clocks, teller) = &mut **parts;
                 if let (Some(map), Some(roster), Some(time)) =
                     (relay.member.map(), relay.member.roster(), relay.member.time_for_devices(now))
                 {
                     reception.configure(map, roster);
-                    let from = from.address();
-                    reception.on_datagram(now, time, (from, Default::default(), &bytes), |frame| {
-                        replies.reply(from, frame)
-                    });
+                    teller.configure(reception.electorate());
+                    let arrival = (from.address(), Default::default(), &bytes[..]);
+                    if !Teller::takes(&bytes) {
+                        reception.on_datagram(now, time, arrival, |frame| replies.reply(arrival.0, frame));
+                    } else if !reception.is_replaced(now) {
+                        teller.on_datagram(now, time, arrival);
+                    }
                 } else {
                     device_clocks.on_datagram(now, &bytes);
                 }
@@ -266,7 +270,7 @@ impl Server {
             }
             Some(Machine::Controller(controller)) => controller.tick(now, out, |_| {}),
             Some(Machine::Relay(parts)) => {
-                let (relay, reception, dispatch, device_clocks) = &mut **parts;
+                let (relay, reception, dispatch, device_clocks, teller) = &mut **parts;
                 relay.tick(now, out);
                 let member = &mut relay.member;
                 if member.time_for_devices(now).is_none()
@@ -295,8 +299,15 @@ impl Server {
                     relay.census.drain(..).for_each(|(from, it)| reception.on_census(now, from, it, out));
                     std::mem::take(&mut relay.estimates)
                         .into_iter()
-                        .for_each(|(region, mhz)| reception.on_estimate(region, mhz));
-                    reception.tick(now, time, out);
+                        .for_each(|(region, mhz)| teller.on_estimate(region, mhz));
+                    teller.configure(reception.electorate());
+                    let votes = std::mem::take(&mut reception.votes);
+                    votes.arrivals(now).for_each(|arrival| teller.on_datagram(now, time, arrival));
+                    teller.digest(now, time, out);
+                    teller.tidy(now, time);
+                    let heard = std::mem::take(&mut teller.heard);
+                    reception.on_heard(now, time, heard, |to, frame| replies.reply(to, frame));
+                    reception.tick(now, out);
                     if let Some((region, deliveries)) = reception.relist(now) {
                         dispatch.set_deliveries(region, deliveries);
                     }

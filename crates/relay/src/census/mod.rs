@@ -27,7 +27,7 @@ use self::rolls::Rolls;
 const ROUND: Duration = Duration::from_millis(100);
 /// Each feeder is swept in one of so many rounds.
 const SWEEP_ROUNDS: u32 = 10;
-/// Votes wait while an answer is made or taken, so it has at most so many entries.
+/// Hellos wait while an answer is made or taken, so it has at most so many entries.
 const ENTRIES_PER_ANSWER: usize = 8192;
 /// A device greets three times in a ticket's life.
 const USUAL_LIFE_S: u32 = 60;

@@ -10,7 +10,7 @@ use nordlicht_core::{Mono, NodeId};
 
 /// The places of the logs that all gateways together may read. That is over twice the hellos that a relay takes.
 const PLACES_PER_MS: usize = 400;
-/// Votes wait while excerpts are made, so no more are read in one go.
+/// Hellos wait while excerpts are made, so no more are read in one go.
 const PLACES_AT_ONCE: usize = 4096;
 
 pub struct Request {

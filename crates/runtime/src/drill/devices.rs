@@ -28,7 +28,7 @@ impl Drill {
     }
 
     /// The socket later sends a delayed datagram to itself, behind its true source. So it becomes readable
-    /// when the datagram is due, however the driver waits.
+    /// when the datagram is due, however the driver waits. Its first byte goes in front again, so that it keeps its lane.
     pub fn cut_received(&self, socket: &DeviceSocket, batch: &mut RecvBatch) {
         let fate = self.fate(None, Direction::In);
         let mut itself = socket.local_addr();
@@ -37,11 +37,11 @@ impl Drill {
         }
         let (mut held, mut bytes) = (SendBatch::default(), 0);
         batch.rewrite(|from, datagram| match fate {
-            _ if from == itself => Some((unwrap_envelope(datagram)?.0, ENVELOPE)),
+            _ if from == itself => Some((unwrap_envelope(datagram.get(1..)?)?.0, 1 + ENVELOPE)),
             Fate::Pass => Some((from, 0)),
             Fate::Lose => None,
             Fate::Delay(_) => {
-                held.push(itself, &[&wrap_envelope(from), datagram].concat());
+                held.push(itself, &[datagram.get(..1)?, &wrap_envelope(from), datagram].concat());
                 bytes += datagram.len();
                 None
             }
