@@ -18,6 +18,7 @@ pub mod recovery;
 pub mod roster;
 pub mod sealed;
 pub mod windows;
+pub mod words;
 
 use serde::{Deserialize, Serialize};
 
@@ -81,7 +82,7 @@ impl Message {
             Self::Member(member::MemberMessage::Folder { .. }) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
             Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
-            Self::Census(census::CensusMessage::Excerpts { .. }) => true,
+            Self::Census(census::CensusMessage::Read { .. } | census::CensusMessage::Excerpts { .. }) => true,
             _ => false,
         }
     }

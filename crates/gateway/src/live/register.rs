@@ -5,6 +5,7 @@
 use nordlicht_core::loads::join::{FORGOTTEN_MS, Hello, Joined};
 use nordlicht_core::message::census::{Entry, Word};
 use nordlicht_core::message::power::Headroom;
+use nordlicht_core::message::words::Words;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{Mono, belief};
 use nordlicht_runtime::prefetch_at;
@@ -172,13 +173,13 @@ impl Register {
     }
 
     /// Takes a relay's words, which it made after it was `asked`.
-    pub fn on_words(&mut self, asked: Mono, words: &[Word], table: &SeatTable) {
+    pub fn on_words(&mut self, asked: Mono, words: &Words, table: &SeatTable) {
         let asked_ms = asked.0 / 1000;
         words.iter().for_each(|word| prefetch_at(&self.seats, word.entry.seat as usize));
         for word in words.iter().filter(|it| it.entry.seat < MAX_SEATS) {
             let index = word.entry.seat;
             self.make_room(index as usize + 1);
-            let seat = self.seats[index as usize].merged(word, asked_ms);
+            let seat = self.seats[index as usize].merged(&word, asked_ms);
             self.count(index, -1);
             self.seats[index as usize] = Seat { is_held: is_held(table, index, seat.device), ..seat };
             self.count(index, 1);

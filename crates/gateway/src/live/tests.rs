@@ -37,7 +37,7 @@ fn word(seat: SeatId, counter: u32, baseline_w: i32) -> Word {
 }
 
 fn excerpt(words: &[Word]) -> Excerpt {
-    let (words, covers) = (words.to_vec(), Some(Default::default()));
+    let (words, covers) = (words.iter().copied().collect(), Some(Default::default()));
     Excerpt { feeder: 0, asker: 0, words, until: Place::default(), covers, is_copied: true }
 }
 

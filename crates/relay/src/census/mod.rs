@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use nordlicht_core::message::census::{Ask, CensusMessage, Entry, Excerpt, Oversized};
+use nordlicht_core::message::census::{Ask, CensusMessage, Covers, Entry, Excerpt, Oversized};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::settings::LIMIT_TARGET;
@@ -28,7 +28,7 @@ const ROUND: Duration = Duration::from_millis(100);
 /// Each feeder is swept in one of so many rounds.
 const SWEEP_ROUNDS: u32 = 10;
 /// Hellos wait while an answer is made or taken, so it has at most so many entries.
-const ENTRIES_PER_ANSWER: usize = 8192;
+const ENTRIES_PER_ANSWER: usize = 16_384;
 /// A device greets three times in a ticket's life.
 const USUAL_LIFE_S: u32 = 60;
 const LONG_LIFE_S: u32 = 120;
@@ -338,7 +338,7 @@ impl Census {
                 return self.readers.add(Request { gateway: from, asked, feeders });
             }
             (Role::Relay, CensusMessage::Read { asked, feeders }) => {
-                let feeders = self.excerpts(now, &feeders, &mut { ENTRIES_PER_ANSWER });
+                let feeders = self.excerpts(now, from.role, &feeders, &mut { ENTRIES_PER_ANSWER });
                 Some(CensusMessage::Excerpts { asked, feeders })
             }
             (Role::Relay, CensusMessage::Excerpts { feeders, .. }) => {
@@ -370,16 +370,28 @@ impl Census {
 
     /// What a reader lacks, as far as there is `room`. Feeders that are nearly up to date come first, so that the whole
     /// copy of one holds up no other.
-    fn excerpts(&mut self, now: Mono, asked: &[Ask], room: &mut usize) -> Vec<Excerpt> {
-        let known = asked.iter().filter_map(|ask| Some((self.covered(ask.feeder)?.unread(ask), *ask)));
-        let mut known = Vec::from_iter(known);
-        known.sort_by_key(|(unread, _)| *unread);
-        let excerpt = |(_, ask): (u64, Ask)| {
-            let Feeder { register, partner, .. } = self.feeders.get_mut(ask.feeder)?;
-            let excerpt = register.excerpt(now, ask, room);
-            Some(Excerpt { is_copied: excerpt.is_copied || partner.is_none(), ..excerpt })
+    fn excerpts(&mut self, now: Mono, reader: Role, asked: &[Ask], room: &mut usize) -> Vec<Excerpt> {
+        let mut known = Vec::with_capacity(asked.len());
+        known.extend(asked.iter().filter_map(|ask| {
+            let place = self.feeders.place(ask.feeder)?;
+            Some((self.feeders.all[place].register.unread(ask), place, ask))
+        }));
+        if known.iter().map(|(unread, ..)| unread).sum::<u64>() > *room as u64 {
+            known.sort_by_key(|(unread, ..)| *unread);
+        }
+        let excerpt = |(_, place, &ask): (u64, usize, &Ask)| {
+            let Feeder { register, partner, region, .. } = &mut self.feeders.all[place];
+            let covers = if reader == Role::Relay {
+                self.rolls[region].cover(register);
+                register.covers(now)
+            } else {
+                Covers::new()
+            };
+            let mut excerpt = register.excerpt(now, ask, covers, room);
+            excerpt.is_copied |= partner.is_none();
+            excerpt
         };
-        known.into_iter().filter_map(excerpt).collect()
+        known.into_iter().map(excerpt).collect()
     }
 
     fn on_excerpts(&mut self, now: Mono, relay: u16, excerpts: Vec<Excerpt>) {
@@ -454,7 +466,7 @@ impl Census {
     fn serve_gateways(&mut self, now: Mono, out: &mut Outbox) {
         let mut readers = std::mem::take(&mut self.readers);
         readers.serve(now, |Request { gateway, asked, feeders }, room| {
-            let feeders = self.excerpts(now, &feeders, room);
+            let feeders = self.excerpts(now, Role::Gateway, &feeders, room);
             out.send(gateway, Message::Census(CensusMessage::Excerpts { asked, feeders }));
         });
         self.readers = readers;
@@ -518,11 +530,13 @@ impl Census {
     }
 
     fn choose_life(&mut self) {
-        let life_s = |is_short: fn(&&Feeder) -> bool| {
-            let devices: u32 = self.feeders.all.iter().filter(is_short).map(|it| it.enrolled).sum();
-            (3 * devices / SHORT_HELLOS_PER_S).max(SHORTEST_LIFE_S)
-        };
-        self.short_life_s =
-            [life_s(|it| it.is_tight()).min(USUAL_LIFE_S), life_s(|it| it.has_watts || it.is_tight())];
+        let (mut tight, mut short) = (0, 0);
+        for feeder in &self.feeders.all {
+            let is_tight = feeder.is_tight();
+            tight += feeder.enrolled * u32::from(is_tight);
+            short += feeder.enrolled * u32::from(is_tight || feeder.has_watts);
+        }
+        let life_s = |devices: u32| (3 * devices / SHORT_HELLOS_PER_S).max(SHORTEST_LIFE_S);
+        self.short_life_s = [life_s(tight).min(USUAL_LIFE_S), life_s(short)];
     }
 }

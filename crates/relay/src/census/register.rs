@@ -17,11 +17,11 @@ use nordlicht_core::message::census::{
 };
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_runtime::prefetch_all;
+use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{DeviceId, FeederId, MAX_HOLD_MS, SeatId};
 use smallvec::SmallVec;
 
-use super::seat::{Seat, life_ms};
+use super::seat::{Seat, Stored, life_ms};
 use super::sums::{Sums, headroom};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
@@ -34,6 +34,25 @@ const UNKNOWN_AGE_MS: u32 = 10_000;
 /// The log is cut back to half of this once it has so many entries for each seat. In calm it has up to three.
 const LOGGED_EACH: usize = 8;
 
+/// A place in the log: a seat, and whether its change was copied from the other relay. A reader that has that relay's
+/// hellos anyway passes over such a change without a look at the seat, which is seldom in any cache.
+#[derive(Clone, Copy)]
+struct Change(u32);
+
+impl Change {
+    fn new(seat: SeatId, is_copied: bool) -> Self {
+        Self(seat << 1 | u32::from(is_copied))
+    }
+
+    fn seat(self) -> SeatId {
+        self.0 >> 1
+    }
+
+    fn is_copied(self) -> bool {
+        self.0 & 1 != 0
+    }
+}
+
 pub struct Register {
     pub feeder: FeederId,
     /// Names this copy, so that no place in an earlier one's log passes for a place in its own.
@@ -41,7 +60,7 @@ pub struct Register {
     /// Which of the feeder's two relays this is.
     pub rank: usize,
     rounds: u32,
-    seats: Vec<Seat>,
+    seats: Vec<Stored>,
     sums: Sums,
     table: Option<Arc<SeatTable>>,
     /// Since the last sweep.
@@ -51,10 +70,12 @@ pub struct Register {
     /// Each with the time at which its last ticket runs out.
     covers: SmallVec<[(Cover, Mono); 2]>,
     /// The seats in the order of their changes. Every seat that is remembered is in it, so a copy begins at its start.
-    log: VecDeque<SeatId>,
+    log: VecDeque<Change>,
     log_start: u64,
     /// How far it has copied the other relay's.
     copied: Place,
+    /// The place of the log from which all copied changes are from that register.
+    copied_since: u64,
     /// Whether it has had all of those once.
     pub is_copied: bool,
     /// Until then no ticket runs out, and no seat is forgotten.
@@ -85,6 +106,7 @@ impl Register {
             log,
             log_start: 0,
             copied,
+            copied_since: 0,
             encoded: None,
             missing: 0,
             next_sweep: Mono(0),
@@ -108,30 +130,40 @@ impl Register {
 
     pub fn set_rating_w(&mut self, rating_w: u32) {
         if self.sums.rating_w != rating_w {
-            self.seats.iter().for_each(|seat| self.sums.count(seat, -1));
+            self.seats.iter().for_each(|seat| self.sums.count(&seat.get(), -1));
             self.sums.rating_w = rating_w;
-            self.seats.iter().for_each(|seat| self.sums.count(seat, 1));
+            self.seats.iter().for_each(|seat| self.sums.count(&seat.get(), 1));
             self.encoded = None;
         }
     }
 
+    #[inline(always)]
+    fn seat(&self, seat: SeatId) -> Option<Seat> {
+        self.seats.get(seat as usize).map(Stored::get)
+    }
+
+    fn log_end(&self) -> u64 {
+        self.log_start + self.log.len() as u64
+    }
+
     pub fn has_ticket(&self, seat: SeatId) -> bool {
-        self.seats.get(seat as usize).is_some_and(|it| it.until.is_some())
+        self.seat(seat).is_some_and(|it| it.until.is_some())
     }
 
     /// The seats that have a claim, with their devices.
     pub fn claimants(&self) -> impl Iterator<Item = (SeatId, DeviceId)> {
-        let claimed = self.seats.iter().filter(|it| it.until.is_some() && it.entry.claim.is_some());
+        let claimed =
+            self.seats.iter().map(Stored::get).filter(|it| it.until.is_some() && it.entry.claim.is_some());
         claimed.map(|it| (it.entry.seat, it.entry.device))
     }
 
     #[inline]
     pub fn prefetch(&self, seat: SeatId) {
-        self.seats.get(seat as usize).inspect(|seat| prefetch_all(*seat));
+        prefetch_at(&self.seats, seat as usize);
     }
 
     pub fn has_left(&self, seat: SeatId, device: DeviceId) -> bool {
-        self.seats.get(seat as usize).is_some_and(|it| it.is_left && it.entry.device == device)
+        self.seat(seat).is_some_and(|it| it.is_left && it.entry.device == device)
     }
 
     /// Returns whether it is new.
@@ -139,13 +171,15 @@ impl Register {
         if self.table.replace(table.clone()).is_some_and(|it| Arc::ptr_eq(&it, table)) {
             return false;
         }
-        for seat in &mut self.seats {
+        for stored in &mut self.seats {
+            let seat = &mut stored.get();
             let is_held = table.holder(seat.entry.seat) == Some(seat.entry.device);
             // A restore can undo a move.
             if seat.is_left && is_held {
                 self.sums.count(seat, -1);
                 seat.is_left = false;
                 self.sums.count(seat, 1);
+                stored.set(seat);
             }
         }
         // The sweep forgets the lapsed seats that have ended.
@@ -156,26 +190,25 @@ impl Register {
 
     /// Takes what a hello to this relay says.
     pub fn enter(&mut self, now: Mono, entry: Entry) {
-        self.merge(now, Word { entry, ..Word::default() }, 0);
+        self.merge(now, Word { entry, ..Word::default() }, false);
     }
 
     /// Ends the claim of a device that has left this seat, and has dropped its tickets.
     pub fn release(&mut self, now: Mono, seat: SeatId, device: DeviceId) {
-        if let Some(Seat { entry, .. }) = self.seats.get(seat as usize).filter(|it| it.entry.device == device)
-        {
-            self.enter(now, Entry { claim: None, is_joining: true, life_ms: 0, ..*entry });
+        if let Some(Seat { entry, .. }) = self.seat(seat).filter(|it| it.entry.device == device) {
+            self.enter(now, Entry { claim: None, is_joining: true, life_ms: 0, ..entry });
         }
     }
 
-    fn merge(&mut self, now: Mono, Word { mut entry, age_ms, mut former_claim }: Word, mut source: u32) {
+    fn merge(&mut self, now: Mono, Word { mut entry, age_ms, mut former_claim }: Word, mut is_copied: bool) {
         if entry.claim.is_some() && self.has_left(entry.seat, entry.device) {
             // The other relay has yet to learn of the move, and has given a ticket for this claim.
-            (former_claim, entry.is_joining, source) = (entry.claim.take(), false, 0);
+            (former_claim, entry.is_joining, is_copied) = (entry.claim.take(), false, false);
         }
         if self.seats.len() <= entry.seat as usize {
-            self.seats.resize(entry.seat as usize + 1, Seat::default());
+            self.make_room(entry.seat);
         }
-        let seat = &mut self.seats[entry.seat as usize];
+        let seat = &mut self.seats[entry.seat as usize].get();
         let kept_until = now + Claims::ABSENCE.saturating_sub(Duration::from_millis(age_ms.into()));
         let ticket_until = (entry.life_ms > 0).then(|| now + Duration::from_millis(entry.life_ms.into()));
         let is_news = seat.is_outdated_by(&entry, kept_until);
@@ -200,10 +233,23 @@ impl Register {
         self.encoded = None;
         self.next_sweep = self.next_sweep.min(seat.next_change());
         self.missing += u32::from(seat.missing.is_some_and(has_lasted));
-        if is_news || source == 0 {
-            (seat.source, seat.logged) = (source, (self.log_start + self.log.len() as u64) as u32);
-            self.log.push_back(entry.seat);
+        if is_news || !is_copied {
+            seat.logged = self.log_end() as u32;
+            self.log.push_back(Change::new(entry.seat, is_copied));
         }
+        self.seats[entry.seat as usize].set(seat);
+    }
+
+    /// It grows to the size of its table and no further, since a register is most of a relay's memory.
+    #[cold]
+    fn make_room(&mut self, seat: SeatId) {
+        let wanted = seat as usize + 1;
+        if self.seats.capacity() < wanted {
+            let enrolled = self.table.as_ref().map_or(0, |table| table.seats() as usize);
+            let most = if enrolled >= wanted { enrolled } else { wanted + wanted / 8 };
+            self.seats.reserve_exact(most.min(2 * wanted) - self.seats.len());
+        }
+        self.seats.resize(wanted, Stored::default());
     }
 
     /// Notes that it has the claims of these tickets.
@@ -219,7 +265,7 @@ impl Register {
         }
     }
 
-    fn covers(&self, now: Mono) -> Covers {
+    pub fn covers(&self, now: Mono) -> Covers {
         let good = self.covers.iter().filter(|(_, until)| now < *until);
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
@@ -246,25 +292,37 @@ impl Register {
         (self.log.len() as u64).saturating_sub(read)
     }
 
-    /// What the asker lacks. Each place of the log that is looked at takes one of `room`.
-    pub fn excerpt(&self, now: Mono, ask @ Ask { asker, .. }: Ask, room: &mut usize) -> Excerpt {
-        let end = self.log_start + self.log.len() as u64;
+    /// What the asker lacks, with the `covers` that go with the log's end. Each place of the log that is looked at takes one of `room`.
+    pub fn excerpt(
+        &self,
+        now: Mono,
+        ask @ Ask { asker, .. }: Ask,
+        covers: Covers,
+        room: &mut usize,
+    ) -> Excerpt {
+        let end = self.log_end();
         let start = end - self.unread(&ask);
         let next = end.min(start + *room as u64);
         *room -= (next - start) as usize;
         let unsent = self.log.range((start - self.log_start) as usize..(next - self.log_start) as usize);
-        unsent.clone().for_each(|seat| self.prefetch(*seat));
-        let words = unsent.zip(start..).filter_map(|(seat, position)| {
-            let seat = &self.seats[*seat as usize];
-            let is_lacked = seat.logged == position as u32 && (asker == 0 || seat.source != asker);
-            seat.word(now).filter(|_| is_lacked)
-        });
+        let known_from =
+            if asker != 0 && asker == self.copied.register { self.copied_since } else { u64::MAX };
+        let mut lacked = Vec::with_capacity(unsent.len());
+        for (change, position) in unsent.zip(start..) {
+            if !(change.is_copied() && position >= known_from) {
+                self.prefetch(change.seat());
+                lacked.push((change.seat(), position as u32));
+            }
+        }
+        let words = lacked
+            .into_iter()
+            .filter_map(|(seat, position)| self.seat(seat).filter(|it| it.logged == position)?.word(now));
         Excerpt {
             feeder: self.feeder,
             asker,
             words: words.collect(),
             until: Place { register: self.id, position: next },
-            covers: (next == end).then(|| self.covers(now)),
+            covers: (next == end).then_some(covers),
             is_copied: self.is_copied,
         }
     }
@@ -273,9 +331,10 @@ impl Register {
     pub fn changes(&self, now: Mono, mut ask: Ask, room: &mut usize) -> Changes {
         let mut entries = Vec::new();
         loop {
-            let Excerpt { feeder, asker, words, until, covers, .. } = self.excerpt(now, ask, &mut { *room });
+            let Excerpt { feeder, asker, words, until, covers, .. } =
+                self.excerpt(now, ask, self.covers(now), &mut { *room });
             let before = entries.len();
-            entries.extend(words.into_iter().map(|it| it.entry).filter(|it| it.life_ms > 0));
+            entries.extend(words.iter().map(|it| it.entry).filter(|it| it.life_ms > 0));
             *room -= entries.len() - before;
             if covers.is_some() || *room == 0 {
                 return Changes { feeder, asker, entries, until, covers };
@@ -313,13 +372,16 @@ impl Register {
             return;
         }
         excerpt.words.iter().for_each(|word| self.prefetch(word.entry.seat));
-        for word @ Word { entry, .. } in excerpt.words {
-            let known = self.seats.get(entry.seat as usize).filter(|it| it.until.is_some());
+        if self.copied.register != excerpt.until.register {
+            self.copied_since = self.log_end();
+        }
+        for word @ Word { entry, .. } in excerpt.words.iter() {
+            let known = self.seat(entry.seat).filter(|it| it.until.is_some());
             if entry.life_ms > 0 && known.is_none_or(|it| it.entry.device != entry.device) {
                 newcomers
                     .push((entry.device, nordlicht_wire::Seat { feeder: self.feeder, index: entry.seat }));
             }
-            self.merge(now, word, excerpt.until.register);
+            self.merge(now, word, true);
         }
         self.is_copied |= excerpt.covers.is_some();
         for cover in excerpt.covers.into_iter().flatten() {
@@ -337,7 +399,8 @@ impl Register {
         }
         self.next_sweep = Mono(u64::MAX);
         let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
-        for seat in &mut self.seats {
+        for stored in &mut self.seats {
+            let seat = &mut stored.get();
             let Entry { seat: index, device, .. } = seat.entry;
             let has_ended = || self.table.as_ref().is_some_and(|it| it.holder(index) != Some(device));
             let is_lapsed = seat.until.is_none() && seat.kept_until.is_some();
@@ -346,6 +409,7 @@ impl Register {
                 (seat.until, seat.missing, self.encoded) = (None, None, None);
                 seat.kept_until.take_if(|until| now >= *until || seat.is_left || has_ended());
                 self.sums.count(seat, 1);
+                stored.set(seat);
             }
             let lasts = |span: (u32, u32)| has_lasted(span) && now_s <= span.1 + MISSING_S;
             missing += u32::from(seat.missing.is_some_and(lasts));
@@ -360,14 +424,15 @@ impl Register {
     fn trim_log(&mut self) {
         let most = LOGGED_EACH * self.seats.len();
         let longest = if self.log.len() > most { most / 2 } else { most };
-        while let Some(&index) = self.log.front() {
-            let seat = &mut self.seats[index as usize];
-            if seat.kept_until.is_some() && seat.logged == self.log_start as u32 {
+        while let Some(&change) = self.log.front() {
+            let (end, seat) = (self.log_end(), &mut self.seats[change.seat() as usize]);
+            if seat.logged == self.log_start as u32 && seat.get().kept_until.is_some() {
                 if self.log.len() <= longest {
                     break;
                 }
-                seat.logged = (self.log_start + self.log.len() as u64) as u32;
-                self.log.push_back(index);
+                seat.logged = end as u32;
+                let is_copied = change.is_copied() && self.log_start >= self.copied_since;
+                self.log.push_back(Change::new(change.seat(), is_copied));
             }
             self.log.pop_front();
             self.log_start += 1;

@@ -45,7 +45,7 @@ impl Rolls {
 
     /// The roll and the number of a new ticket.
     pub fn give(&mut self, feeder: FeederId, until: Mono) -> (u32, u32) {
-        let place = self.place(feeder).expect("each feeder is in a roll");
+        let place = self.place_of_own(feeder);
         let roll = &mut self.open[place];
         (roll.given, roll.until) = (roll.given + 1, roll.until.max(until));
         (roll.id, roll.given)
@@ -53,7 +53,7 @@ impl Rolls {
 
     /// Each feeder's register has the claims of all tickets given so far.
     pub fn cover(&self, register: &mut Register) {
-        let roll = &self.open[self.place(register.feeder).expect("each feeder is in a roll")];
+        let roll = &self.open[self.place_of_own(register.feeder)];
         if roll.given > 0 {
             let feeders = roll.feeders.len() as u16;
             register.cover(Cover { roll: roll.id, feeders, up_to: roll.given, life_ms: 0 }, roll.until);
@@ -70,6 +70,11 @@ impl Rolls {
             all.sort_unstable();
             self.set_feeders(&all, 0, draw_id);
         }
+    }
+
+    /// For one of the relay's feeders. There is nearly always just one roll, which then needs no search.
+    fn place_of_own(&self, feeder: FeederId) -> usize {
+        if self.open.len() == 1 { 0 } else { self.place(feeder).expect("each feeder is in a roll") }
     }
 
     fn place(&self, feeder: FeederId) -> Option<usize> {

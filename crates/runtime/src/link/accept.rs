@@ -95,7 +95,8 @@ async fn read(
         }
         stream.read_exact(&mut buffer[..len]).await?;
         if let Some(message) = links.admit(peer, address, &buffer[..len]) {
-            let wakes = !matches!(links.me.role, Role::Coordinator | Role::Gateway) || !message.can_wait();
+            let wakes = !matches!(links.me.role, Role::Coordinator | Role::Gateway | Role::Relay)
+                || !message.can_wait();
             links.inbox.push(peer, message, place.ok());
             if wakes {
                 links.waker.wake();
