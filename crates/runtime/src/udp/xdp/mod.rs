@@ -17,8 +17,8 @@ use nix::ifaddrs::getifaddrs;
 use nix::libc::ARPHRD_ETHER;
 use nordlicht_core::lock;
 use serde::{Deserialize, Serialize};
-use xdp::packet::Pod;
 use xdp::packet::net_types::{EthHdr, EtherType, IpProto, Ipv4Hdr, MacAddress, UdpHdr};
+use xdp::packet::{Pod, csum};
 
 use self::ring::{FRAMES_PER_CALL, Ring};
 use self::routes::{Mac, Routes};
@@ -147,13 +147,13 @@ impl Queue {
         }
         let Some(next_hop) = self.routes.next_hop(*to.ip()) else { return false };
         self.identification = self.identification.wrapping_add(1);
-        self.ring.push(&interface.headers(next_hop, to, self.identification, run.bytes.len()), run.bytes)
+        self.ring.push(&interface.headers(next_hop, to, self.identification, run.bytes), run.bytes)
     }
 }
 
 impl Interface {
-    /// UDP's checksum is left out, as IPv4 allows. Devices check a tag or a signature.
-    fn headers(&self, next_hop: Mac, to: SocketAddrV4, identification: u16, len: usize) -> [u8; HEADERS] {
+    fn headers(&self, next_hop: Mac, to: SocketAddrV4, identification: u16, payload: &[u8]) -> [u8; HEADERS] {
+        let len = payload.len();
         let (destination, source) = (MacAddress(next_hop), MacAddress(self.mac));
         let ethernet = EthHdr { destination, source, ether_type: EtherType::Ipv4 };
         let mut ip = Ipv4Hdr::zeroed();
@@ -168,6 +168,50 @@ impl Interface {
         headers[..EthHdr::LEN].copy_from_slice(ethernet.as_bytes());
         headers[EthHdr::LEN..][..Ipv4Hdr::LEN].copy_from_slice(ip.as_bytes());
         headers[HEADERS - UdpHdr::LEN..].copy_from_slice(udp.as_bytes());
+        let checksum = udp_checksum(&headers, payload);
+        headers[HEADERS - checksum.len()..].copy_from_slice(&checksum);
         headers
+    }
+}
+
+/// IPv4 allows a datagram without one, but a translator to IPv6 may drop that.
+fn udp_checksum(headers: &[u8; HEADERS], payload: &[u8]) -> [u8; 2] {
+    let [.., length_high, length_low, _, _] = *headers;
+    let protocol_and_length = [0, IpProto::Udp, length_high, length_low];
+    let addresses_and_udp = &headers[HEADERS - UdpHdr::LEN - 2 * size_of::<Ipv4Addr>()..];
+    let sum =
+        [&protocol_and_length, addresses_and_udp, payload].iter().fold(0, |sum, it| csum::partial(it, sum));
+    // Zero would mean that there is none.
+    match csum::fold_checksum(sum) {
+        0 => [0xFF; 2],
+        checksum => checksum.to_ne_bytes(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_datagram_has_a_checksum_that_adds_up() {
+        let interface = Interface {
+            name: String::new(),
+            mac: [2; 6],
+            source: "192.0.2.1:7400".parse().unwrap(),
+            local: Vec::new(),
+            queues: Vec::new(),
+            next_queue: AtomicUsize::new(0),
+        };
+        let all_sums = (0..=u16::MAX).map(|word| word.to_be_bytes().to_vec());
+        for payload in
+            all_sums.chain((0..600).map(|len| Vec::from_iter((0..len).map(|at| (at * 37) as u8 | 0x80))))
+        {
+            let headers = interface.headers([4; 6], "203.0.113.9:61001".parse().unwrap(), 1, &payload);
+            let udp = &headers[HEADERS - UdpHdr::LEN..];
+            let covered = [&[192, 0, 2, 1, 203, 0, 113, 9, 0, 17], &udp[4..6], udp, &payload, &[0]].concat();
+            let sum: u32 =
+                covered.as_chunks().0.iter().map(|word| u32::from(u16::from_be_bytes(*word))).sum();
+            assert!(sum.is_multiple_of(0xFFFF) && udp[6..] != [0; 2], "{payload:?}");
+        }
     }
 }
