@@ -28,6 +28,7 @@ mod storage;
 mod summary;
 mod throughput;
 mod tracking;
+mod twins;
 mod usage;
 mod verdict;
 mod windows;

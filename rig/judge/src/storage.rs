@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Stored};
-use nordlicht_record::{Entry, Fault, Micros, Outcome, Record, SECOND, Tally};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Interval, SeatId, State, Values};
+use nordlicht_record::{Fault, Micros, Outcome, Record, SECOND, Tally};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::evidence::Evidence;
@@ -13,6 +13,7 @@ use crate::findings::{Findings, Kind, clock, place};
 use crate::health::{Health, Node, Role, gateways_gone};
 use crate::past::Past;
 use crate::spans::DAWN;
+use crate::twins::entry;
 use crate::windows::{Account, WINDOW, Windows};
 
 /// The time that the cluster has to restore a lost copy.
@@ -259,20 +260,6 @@ impl Storage {
 fn same(reading: &Listed, copy: &Copy) -> bool {
     (reading.interval_ms, reading.power_w, reading.frequency_mhz, reading.state)
         == (copy.interval_ms, copy.power_w, copy.frequency_mhz, copy.state)
-}
-
-fn entry(reading: &Listed) -> Entry {
-    Entry {
-        seat: reading.seat,
-        slot: reading.slot,
-        interval: Interval::from_ms(reading.interval_ms.into()).unwrap_or_default(),
-        values: Values {
-            power_w: reading.power_w,
-            frequency_mhz: reading.frequency_mhz,
-            state: State(reading.state),
-            is_carried: false,
-        },
-    }
 }
 
 fn describe(reading: &Listed) -> String {

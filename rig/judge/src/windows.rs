@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use nordlicht_record::{MILLISECOND, Micros, Record, Tally};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS};
 
+use crate::twins;
+
 pub const WINDOW: Micros = 200 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +57,11 @@ impl Windows {
                 *sum += i128::from(row.start_us) * weight;
                 *weights += weight;
             }
+        }
+        for (cell, repeat) in twins::repeats(record) {
+            let account = accounts.entry(cell).or_default();
+            account.sampled -= repeat;
+            account.acked -= repeat;
         }
         let starts = starts.into_iter().map(|(window, (sum, weights))| (window, (sum / weights) as Micros));
         let starts = starts.collect();

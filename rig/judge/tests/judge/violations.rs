@@ -3,7 +3,7 @@
 use nordlicht_judge::Verdict;
 use nordlicht_record::devices::{Listed, Wait};
 use nordlicht_record::servers::{Published, Signed};
-use nordlicht_record::{Crash, Entry, Outcome, Record, Tally};
+use nordlicht_record::{Crash, Entry, Outcome, Record, SECOND, Tally};
 use nordlicht_store::Row;
 use nordlicht_wire::{FeederId, Interval, Reading, State, Values};
 
@@ -101,13 +101,13 @@ fn one_copy_with_another_value() {
 }
 
 /// The stage's record, in which a twin of feeder 3's seat 0 had another reading acked in [`WINDOW`].
-fn with_a_twin(tamper: fn(u16, FeederId, &mut Vec<Row>)) -> Verdict {
+fn with_a_twin(twin_of: fn(Listed) -> Listed, tamper: fn(u16, FeederId, &mut Vec<Row>)) -> Verdict {
     judged(Stage { trace_one_in: 1, tamper, ..Stage::default() }, |record| {
         let part = &mut record.parts[1];
         let listed =
             part.readings.iter().find(|it| (it.feeder, it.window, it.seat) == (3, WINDOW, 0)).unwrap();
-        let twin = Listed { power_w: TWIN_W, ..*listed };
-        let values = Values::new(TWIN_W, twin.frequency_mhz, State(twin.state));
+        let twin = twin_of(*listed);
+        let values = Values::new(twin.power_w, twin.frequency_mhz, State(twin.state));
         let tally = Tally::of(&Entry { seat: 0, slot: twin.slot, interval: Interval::Ms200, values });
         part.readings.push(twin);
         let row = part.windows.iter_mut().find(|it| (it.feeder, it.window) == (3, WINDOW)).unwrap();
@@ -132,8 +132,23 @@ fn of_two_acked_readings_for_one_slot_both_must_be_stored() {
         rows.extend(is_target(feeder, rows).then_some(twin));
     };
     // The stage's aggregates count only the first.
-    assert_eq!(found(&with_a_twin(both)), [("wrong_totals", 2)]);
-    assert_eq!(with_a_twin(|_, _, _| {}).report.violations.lost, 1);
+    let other_power = |first| Listed { power_w: TWIN_W, ..first };
+    assert_eq!(found(&with_a_twin(other_power, both)), [("wrong_totals", 2)]);
+    assert_eq!(with_a_twin(other_power, |_, _, _| {}).report.violations.lost, 1);
+}
+
+#[test]
+fn equal_samples_of_one_slot_are_one_reading_which_must_be_stored() {
+    let sampled_again = |first: Listed| Listed { sampled_us: first.sampled_us + 3 * SECOND, ..first };
+    assert_eq!(found(&with_a_twin(sampled_again, |_, _, _| {})), []);
+    let drop_it = |_, feeder, rows: &mut Vec<Row>| {
+        if is_target(feeder, rows) {
+            rows.retain(|row| row.seat != 0);
+        }
+    };
+    assert!(with_a_twin(sampled_again, drop_it).report.violations.lost > 0);
+    let settled_twice = |first| first;
+    assert_eq!(with_a_twin(settled_twice, |_, _, _| {}).report.violations.lost, 1);
 }
 
 #[test]
