@@ -77,7 +77,7 @@ The thread has no timer slack, and messages that leave together stay one batch. 
 On 16 real machines in three sites, chrony kept the hosts' time 0 within 0.35 ms of each other. The drill's own bound, which assumes nothing of the two ways, was 6.3 ms. A relay on a machine
 with one core was useless for timing: the network's tunnel and the relay filled it in calm.
 
-## A third false alarm, not mended yet
+## A third false alarm
 
 In one run of `dark-late-half` on 4124d72e, the judge reported 2 readings lost, 1 invented and 3 wrong totals, all of one window: 633 acked, and 632 stored.
 
@@ -85,4 +85,4 @@ Nothing was lost. The acked and stored checksums differ by exactly one reading, 
 So after the clocks went back, the device sampled the same slot again with the same values, and got an ack for both. To a gateway that is a retry. The judge counts two.
 Once the tallies differed, a refused twin of seat 534 also claimed its acked twin's copy, which gave the other findings.
 
-**To do:** count acked twins with equal values once. That changes the judge, so it needs a second reader. Until then the case can fail by this chance.
+The judge now counts such samples once (`rig/judge/src/twins.rs`), if both are listed and were taken at least a window apart. One sample that a device settles twice still counts twice, and the one reading must still be stored.
