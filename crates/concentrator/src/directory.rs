@@ -7,6 +7,7 @@ use nordlicht_core::Mono;
 use nordlicht_wire::{CommandHead, DeviceId, Hello, Kind, Seat};
 use rustc_hash::FxHashMap;
 
+use crate::repeats::Newest;
 use crate::{FanOut, MAX_DEVICES, Regions};
 
 /// A link gives way to another after this long: without a frame if there is no room for both, and without naming its
@@ -38,6 +39,7 @@ struct Link {
     names: [Option<Name>; 2],
     /// Until then its hellos are dropped, so that its device goes direct.
     barred_until: Mono,
+    newest: Newest,
 }
 
 /// Why a frame is not passed on.
@@ -66,8 +68,14 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Notes a frame from a device.
-    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> Result<(), Barred> {
+    /// Notes a frame from a device, and says whether it is a repeated reading.
+    pub fn on_frame(
+        &mut self,
+        now: Mono,
+        from: SocketAddr,
+        kind: Kind,
+        frame: &[u8],
+    ) -> Result<bool, Barred> {
         let index =
             self.by_address.get(&from).copied().or_else(|| self.add(now, from)).ok_or(Barred::Full)?;
         self.links[usize::from(index)].heard = now;
@@ -82,7 +90,7 @@ impl Directory {
         if let Ok(hello) = Hello::peek(frame) {
             self.fan_out.on_hello(index, hello.round_trip_ms);
         }
-        Ok(())
+        Ok(self.links[usize::from(index)].newest.is_repeat(now, frame))
     }
 
     fn claim(&mut self, now: Mono, index: u16, name: Name) -> Result<(), Barred> {
@@ -128,7 +136,8 @@ impl Directory {
     }
 
     fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
-        let link = Link { address, heard: now, seated: now, names: [None; 2], barred_until: now };
+        let newest = Newest::default();
+        let link = Link { address, heard: now, seated: now, names: [None; 2], barred_until: now, newest };
         let index = if self.links.len() < MAX_DEVICES {
             self.links.push(link);
             self.links.len() as u16 - 1

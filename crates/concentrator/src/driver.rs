@@ -91,23 +91,29 @@ impl Concentrator<'_> {
 
     fn carry_telemetry(&self) -> ! {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
-        let mut uplinks =
-            [&self.gateways, &self.relays].map(|upstream| (upstream, Bundler::new(), SendBatch::default()));
+        // Repeated readings, the gateways' other frames, and the relays'. The last are sent first.
+        let mut uplinks = [
+            (&self.gateways, Bundler::new(), SendBatch::of_lower_effort()),
+            (&self.gateways, Bundler::new(), SendBatch::default()),
+            (&self.relays, Bundler::new(), SendBatch::default()),
+        ];
         let mut complained = Mono(0);
         loop {
             self.devices.recv(&mut arrived);
             let now = self.now();
             let mut directory = lock(&self.directory);
             for (from, datagram) in arrived.iter() {
-                let outcome = self.take_up(&mut directory, now, from, datagram, |server, kind, frame| {
-                    let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
-                    let (upstream, bundler, batch) = &mut uplinks[usize::from(is_for_relay)];
-                    upstream.on_sending(now, frame);
-                    if kind == Kind::FeederRegion {
-                        return batch.bundle(server, frame);
-                    }
-                    bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
-                });
+                let outcome =
+                    self.take_up(&mut directory, now, from, datagram, |server, kind, frame, is_repeat| {
+                        let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
+                        let (upstream, bundler, batch) =
+                            &mut uplinks[if is_repeat { 0 } else { 1 + usize::from(is_for_relay) }];
+                        upstream.on_sending(now, frame);
+                        if kind == Kind::FeederRegion {
+                            return batch.bundle(server, frame);
+                        }
+                        bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
+                    });
                 outcome.unwrap_or_else(|cause| self.count(cause));
             }
             drop(directory);
@@ -156,14 +162,14 @@ impl Concentrator<'_> {
         }
     }
 
-    /// Passes on the frames of a device's datagram.
+    /// Passes on the frames of a device's datagram, each with whether it is a repeated reading.
     fn take_up(
         &self,
         directory: &mut Directory,
         now: Mono,
         from: SocketAddr,
         datagram: &[u8],
-        mut forward: impl FnMut(SocketAddr, Kind, &[u8]),
+        mut forward: impl FnMut(SocketAddr, Kind, &[u8], bool),
     ) -> Result<(), Cause> {
         let (server, contents) = unwrap_envelope(datagram).ok_or(Cause::Malformed)?;
         if !self.config.may_forward_to(server) {
@@ -183,14 +189,14 @@ impl Concentrator<'_> {
             else {
                 return Err(Cause::Malformed);
             };
-            directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
+            let is_repeat = directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
                 Barred::Full => Cause::Full,
                 Barred::SeatTaken => Cause::SeatTaken,
             })?;
-            forward(server, kind, frame);
+            forward(server, kind, frame, is_repeat);
             if kind == Kind::Hello {
                 for question in directory.regions.questions(now) {
-                    forward(server, Kind::FeederRegion, &question.frame());
+                    forward(server, Kind::FeederRegion, &question.frame(), false);
                 }
             }
         }

@@ -9,6 +9,7 @@ mod driver;
 mod fan_out;
 mod queue;
 mod regions;
+mod repeats;
 mod upstream;
 
 pub use bundler::{Bundler, READING_LINGER};

@@ -133,9 +133,15 @@ pub struct SendBatch {
     bytes: Vec<u8>,
     /// Each datagram's source, destination and length.
     datagrams: Vec<(Ipv4Addr, SocketAddr, usize)>,
+    is_lower_effort: bool,
 }
 
 impl SendBatch {
+    /// Its datagrams are marked as those to drop first: see [`super::DeviceSocket::with_spare_part`].
+    pub fn of_lower_effort() -> Self {
+        Self { is_lower_effort: true, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.datagrams.len()
     }
@@ -210,7 +216,8 @@ impl SendBatch {
                     count += 1;
                 }
                 _ => {
-                    runs.push(Run { source, to, bytes: &self.bytes[end - len..end], segment: len });
+                    let (bytes, is_lower_effort) = (&self.bytes[end - len..end], self.is_lower_effort);
+                    runs.push(Run { source, to, bytes, segment: len, is_lower_effort });
                     count = 1;
                 }
             }

@@ -3,6 +3,7 @@
 mod batch;
 mod outlet;
 mod port;
+mod steering;
 mod sys;
 mod xdp;
 
@@ -21,6 +22,7 @@ use nordlicht_core::message::member::Report;
 
 use self::outlet::{Outlet, Room};
 use self::port::Port;
+use self::steering::Steering;
 use self::sys::Run;
 use self::xdp::Xdp;
 pub use self::xdp::XdpConfig;
@@ -30,6 +32,7 @@ use crate::drill::Drill;
 /// The kernel caps it at `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 32 << 20;
 const DIVIDED_BUFFER_BYTES: usize = 64 << 20;
+const SPARE_BUFFER_BYTES: usize = 4 << 20;
 /// How long one send waits for a busy interface before it drops the rest.
 const PATIENCE: Duration = Duration::from_millis(2);
 /// Under 200 small datagrams. An interface's queue, of 1,000 by default, drops what it can't hold.
@@ -98,10 +101,22 @@ impl DeviceSocket {
         Ok(self)
     }
 
+    /// Adds a last part to those of [`Self::divided`], for what comes from a [`SendBatch::of_lower_effort`]. A reader
+    /// that has no time for that part leaves the shedding to the kernel.
+    pub fn with_spare_part(mut self) -> io::Result<Self> {
+        let port = Arc::make_mut(&mut self.port);
+        port.steering = Steering::SourceOrMark;
+        port.add_receiver()?;
+        port.receivers[port.receivers.len() - 1].set_recv_buffer_size(SPARE_BUFFER_BYTES)?;
+        Ok(self)
+    }
+
     /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. The
     /// kernel also notes each arrival's time, for [`RecvBatch::iter_with_age`].
     pub fn sorted(mut self, first_bytes: &'static [u8]) -> io::Result<Self> {
-        Arc::make_mut(&mut self.port).first_bytes = first_bytes;
+        Arc::make_mut(&mut self.port).steering = Steering::FirstByte(first_bytes);
+        // The kernel would sort a merged burst by its first datagram alone.
+        setsockopt(&self.as_fd(), sockopt::UdpGroSegment, &false)?;
         let sorted = self.divided(first_bytes.len() + 1)?;
         sorted.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
         Ok(sorted)
@@ -196,6 +211,11 @@ impl DeviceSocket {
         self.fds().map(sys::drops).sum()
     }
 
+    /// [`Self::kernel_drops`] for one of the sockets into which it is [`Self::divided`].
+    pub fn kernel_drops_of(&self, part: usize) -> u64 {
+        self.fds().nth(part).map_or(0, sys::drops)
+    }
+
     /// The bytes of kernel memory that may wait in one socket to be read.
     pub fn receive_buffer(&self) -> io::Result<usize> {
         self.port.receivers[0].recv_buffer_size()
@@ -207,7 +227,11 @@ impl DeviceSocket {
 
     pub(crate) fn add_counters_as(&self, prefix: &str, report: &mut Report) {
         self.shared.counters.add_to(report, prefix);
-        add_to(report, prefix, "datagrams_dropped_receive_buffer", self.kernel_drops());
+        let mut drops = Vec::from_iter(self.fds().map(sys::drops));
+        if let Some(spare) = drops.pop_if(|_| self.port.steering == Steering::SourceOrMark) {
+            add_to(report, prefix, "datagrams_dropped_lower_effort", spare);
+        }
+        add_to(report, prefix, "datagrams_dropped_receive_buffer", drops.iter().sum());
     }
 
     fn send_runs(&self, runs: &[Run]) -> usize {

@@ -6,7 +6,7 @@
 
 use std::io;
 use std::mem::{MaybeUninit, size_of};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr;
 
@@ -15,6 +15,8 @@ use nix::sys::socket::{MsgFlags, recv};
 
 /// Messages in one system call. Their headers live on the stack.
 pub const PER_CALL: usize = 64;
+/// The traffic class of what may be dropped first: "lower effort", of RFC 8622.
+pub const LOWER_EFFORT: u8 = 1 << 2;
 
 /// Datagrams to one address, end to end. All but the last are `segment` bytes long.
 #[derive(Clone, Copy)]
@@ -24,11 +26,12 @@ pub struct Run<'a> {
     pub to: SocketAddr,
     pub bytes: &'a [u8],
     pub segment: usize,
+    pub is_lower_effort: bool,
 }
 
 impl<'a> Run<'a> {
     pub fn single(to: SocketAddr, bytes: &'a [u8]) -> Self {
-        Self { source: Ipv4Addr::UNSPECIFIED, to, bytes, segment: bytes.len() }
+        Self { source: Ipv4Addr::UNSPECIFIED, to, bytes, segment: bytes.len(), is_lower_effort: false }
     }
 
     pub fn count(&self) -> usize {
@@ -53,8 +56,8 @@ union Address {
 struct Parts {
     address: Address,
     buffer: libc::iovec,
-    /// Room for a segment size and a local address, aligned as a `cmsghdr` is.
-    control: [u64; 7],
+    /// Room for a segment size, a local address and a traffic class, aligned as a `cmsghdr` is.
+    control: [u64; 10],
 }
 
 /// Zeroes `place`, and returns a header that points at it and at the buffer.
@@ -101,14 +104,22 @@ pub fn send(socket: BorrowedFd, runs: &[Run]) -> io::Result<usize> {
     for ((run, place), slot) in runs.iter().zip(&mut all_parts).zip(&mut headers) {
         let header = slot.write(prepare(place, run.bytes.as_ptr().cast_mut(), run.bytes.len(), Some(run.to)));
         if run.bytes.len() > run.segment {
-            // SAFETY: the header is fresh, and this takes 24 of its 56 bytes.
+            // SAFETY: the header is fresh, and this takes 24 of its 80 bytes.
             unsafe { add_control(&mut header.msg_hdr, libc::SOL_UDP, libc::UDP_SEGMENT, run.segment as u16) };
         }
         if !run.source.is_unspecified() {
             let source = libc::in_addr { s_addr: u32::from_ne_bytes(run.source.octets()) };
             let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: source, ipi_addr: source };
-            // SAFETY: this takes the other 32.
+            // SAFETY: this takes another 32.
             unsafe { add_control(&mut header.msg_hdr, libc::SOL_IP, libc::IP_PKTINFO, info) };
+        }
+        if run.is_lower_effort {
+            let (level, kind) = match run.to.ip().to_canonical() {
+                IpAddr::V4(_) => (libc::SOL_IP, libc::IP_TOS),
+                IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_TCLASS),
+            };
+            // SAFETY: this takes the last 24.
+            unsafe { add_control(&mut header.msg_hdr, level, kind, libc::c_int::from(LOWER_EFFORT)) };
         }
     }
     let count = runs.len().min(PER_CALL);

@@ -139,3 +139,43 @@ fn a_flooding_source_does_not_fill_the_other_sources_buffers() {
     // An eighth of them share the flooded socket, on average.
     assert!(batch.iter().filter(|(_, datagram)| datagram == &[1]).count() > 32);
 }
+
+/// The first byte of each datagram that waits in each of the parts, once there are so many in all.
+fn by_part<const PARTS: usize>(socket: &DeviceSocket, count: usize) -> [Vec<u8>; PARTS] {
+    let (mut batch, mut parts) = (RecvBatch::new(64), [const { Vec::new() }; PARTS]);
+    until(|| {
+        for (part, firsts) in parts.iter_mut().enumerate() {
+            socket.recv_part(part, &mut batch);
+            firsts.extend(batch.iter().map(|(_, datagram)| datagram[0]));
+        }
+        (parts.iter().map(Vec::len).sum::<usize>() >= count).then_some(())
+    });
+    parts
+}
+
+#[test]
+fn the_spare_part_gets_what_is_of_lower_effort_and_nothing_else() {
+    for (listen, from) in [("127.0.0.1:0", "127.0.0.1:0"), ("[::1]:0", "[::1]:0"), ("[::]:0", "127.0.0.1:0")]
+    {
+        let receiver = bind(listen).divided(2).unwrap().with_spare_part().unwrap();
+        for _ in 0..20 {
+            let sender = bind(from);
+            let to = SocketAddr::new(sender.local_addr().ip(), receiver.local_addr().port());
+            for (mut batch, byte) in [(SendBatch::of_lower_effort(), 0), (SendBatch::default(), 1)] {
+                (0..3).for_each(|_| batch.push(to, &[byte; 100]));
+                assert_eq!(sender.send(&mut batch), 3);
+            }
+        }
+        let [first, second, spare] = by_part(&receiver, 120);
+        assert_eq!(([first, second].concat(), spare), (vec![1; 60], vec![0; 60]), "{listen} from {from}");
+    }
+}
+
+#[test]
+fn every_socket_of_a_port_merges_bursts_unless_the_port_is_sorted() {
+    use nix::sys::socket::{getsockopt, sockopt::UdpGroSegment};
+    let merges =
+        |socket: DeviceSocket| Vec::from_iter(socket.fds().map(|it| getsockopt(&it, UdpGroSegment).unwrap()));
+    assert_eq!(merges(bind("127.0.0.1:0").divided(2).unwrap().with_spare_part().unwrap()), [true; 3]);
+    assert_eq!(merges(bind("127.0.0.1:0").sorted(&[1, 2]).unwrap()), [false; 3]);
+}

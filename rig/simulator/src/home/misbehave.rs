@@ -33,53 +33,45 @@ pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>,
     world.network.send(sent_us, index, path, &garbled[..len]);
 }
 
-#[derive(Clone, Copy)]
-enum Flooded<'a> {
-    Join(&'a [u8]),
-    Reading(Reading),
-}
-
 impl Home {
-    /// Sends `frames` validly sealed frames at once, whatever its credit: a tenth joins, then retries of what it
-    /// holds for up to a third of them, then replays of a reading that has been acked.
+    /// Sends `frames` validly sealed frames at once, whatever its credit. A tenth are joins, and the rest are its last
+    /// readings, all different once it has sent enough. Up to a third are retries of the oldest that it holds.
     pub fn flood(&mut self, world: &mut World, index: u32, now_us: u64, frames: usize, round: u32) {
-        let Papers { telemetry_key, boot, replay, .. } = world.papers[index as usize];
+        let Papers { telemetry_key, boot, replay: acked, .. } = world.papers[index as usize];
         let Some((seat, path)) = self.device.attachment().filter(|_| self.household.powered) else { return };
-        let garbles = world.network.lines[index as usize].faults & fault::GARBLE != 0;
-        let mut left = frames;
-        let mut send = |world: &mut World, path, frame: Flooded, most: usize| {
-            let copies = most.min(left);
-            left -= copies;
-            for sent in (0..copies).step_by(if garbles { 1 } else { u8::MAX.into() }) {
-                let (network, some) = (&mut world.network, (copies - sent).min(u8::MAX.into()) as u8);
-                match frame {
-                    Flooded::Join(join) if garbles => send_garbled(world, now_us, index, path, join),
-                    Flooded::Join(join) => drop(network.send_copies(now_us, index, path, join, some)),
-                    Flooded::Reading(reading) if garbles => {
-                        send_garbled(world, now_us, index, path, &reading.seal(&telemetry_key));
-                    }
-                    Flooded::Reading(reading) => {
-                        network.send_reading(now_us, index, path, (&reading, &telemetry_key), some);
-                    }
-                }
-            }
-        };
+        let (kept, replays) = (world.network.up.replays.kept(index), frames - frames.div_ceil(10));
+        let (oldest, newest) = (self.device.unacked().take(frames / 3), self.device.unacked().rev().take(2));
+        acked
+            .into_iter()
+            .chain(oldest)
+            .chain(newest)
+            .for_each(|reading| kept.keep(&reading, &telemetry_key, replays));
+        let replays = if kept.is_empty() { 0 } else { replays };
+
         let gateways = &world.network.up.gateways;
         let others =
             gateways.iter().cycle().skip(round as usize % gateways.len().max(1)).take(gateways.len());
         let other = *others.into_iter().find(|&gateway| gateway != path.server).unwrap_or(path.server);
         let join = Join { seat, servers: Servers::Gateways, boot, counter: FLOOD_JOINS | round }
             .seal(&telemetry_key);
-        let to_other = Path { server: &other, ..path };
-        send(world, to_other, Flooded::Join(&join), frames.div_ceil(10));
-
-        let mut last = None;
-        for reading in self.device.unacked().take(frames / 3) {
-            send(world, path, Flooded::Reading(*last.insert(reading)), 1);
+        let (to_other, joins) = (Path { server: &other, ..path }, frames - replays);
+        if world.network.lines[index as usize].faults & fault::GARBLE != 0 {
+            (0..joins).for_each(|_| send_garbled(world, now_us, index, to_other, &join));
+            let burst =
+                Vec::from_iter(world.network.up.replays.kept(index).burst(replays).flatten().copied());
+            return burst.iter().for_each(|frame| send_garbled(world, now_us, index, path, frame));
         }
-        match replay.or(last) {
-            Some(reading) => send(world, path, Flooded::Reading(reading), frames),
-            None => send(world, to_other, Flooded::Join(&join), frames),
+        for sent in (0..joins).step_by(u8::MAX.into()) {
+            world.network.send_copies(
+                now_us,
+                index,
+                to_other,
+                &join,
+                (joins - sent).min(u8::MAX.into()) as u8,
+            );
+        }
+        if replays > 0 {
+            world.network.send_replays(now_us, index, path, replays);
         }
     }
 }

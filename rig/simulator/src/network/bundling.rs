@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use nordlicht_concentrator::{Bundler, READING_LINGER};
 use nordlicht_core::Mono;
 use nordlicht_scenario::Link;
-use nordlicht_wire::{Hello, Kind, frames};
+use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::inflow::{Buffer, Lane};
@@ -34,6 +34,15 @@ impl Outlet<'_> {
             self.ports.send_as_concentrator(self.index, to, datagram);
         } else {
             self.held_up.push((fate, Packet::ToServer(to, datagram.into())));
+        }
+    }
+
+    fn send_repeats(&mut self, fate: Fate, to: SocketAddr, datagram: &[u8]) {
+        if fate == Fate::Passes {
+            self.offered.count(datagram);
+            self.ports.send_repeats(self.index, to, datagram);
+        } else {
+            self.send(fate, to, datagram);
         }
     }
 }
@@ -66,6 +75,9 @@ impl Concentrator {
         let send =
             |to, datagram: &[u8]| outlet.send(fate(&self.faults, Peer::Server(to), true), to, datagram);
         self.bundler.flush(Mono(now_us), send);
+        self.repeats.flush(Mono(now_us), |to, datagram| {
+            outlet.send_repeats(fate(&self.faults, Peer::Server(to), true), to, datagram)
+        });
     }
 }
 
@@ -87,6 +99,15 @@ impl Network {
                 concentrator.fan_out.on_hello(link as u16, hello.round_trip_ms);
             }
             (0..frame.copies).for_each(|_| concentrator.push(now_us, server, (bytes, bytes.len()), outlet));
+        });
+    }
+
+    /// Readings that it has seen before have reached a concentrator that has no fault.
+    pub(super) fn bundle_repeats(&mut self, now_us: u64, way: &Frame<0>, frames: &[[u8; Reading::LEN]]) {
+        let server = *self.up.server(way);
+        self.at_concentrator(now_us, way.concentrator, |concentrator, outlet| {
+            let send = |to, datagram: &[u8]| outlet.send_repeats(Fate::Passes, to, datagram);
+            concentrator.repeats.push_all(Mono(now_us), server, frames.as_flattened(), Reading::LEN, send);
         });
     }
 
@@ -191,7 +212,8 @@ impl Network {
         let concentrator = &mut exchange.concentrators[usize::from(index)];
         let mut outlet = Outlet { index, ports, offered: &mut exchange.offered, held_up: Vec::new() };
         work(concentrator, &mut outlet);
-        exchange.due_us[usize::from(index)] = concentrator.bundler.next_due().map_or(u64::MAX, |due| due.0);
+        let due = concentrator.bundler.next_due().into_iter().chain(concentrator.repeats.next_due()).min();
+        exchange.due_us[usize::from(index)] = due.map_or(u64::MAX, |due| due.0);
         for (fate, packet) in outlet.held_up {
             exchange.hold_up(now_us, index, fate, || packet);
         }

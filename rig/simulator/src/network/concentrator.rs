@@ -43,6 +43,8 @@ pub struct Concentrator {
     pub faults: Vec<(u32, ConcentratorFault)>,
     pub directory: Directory,
     pub bundler: Bundler,
+    /// For readings that are sent again.
+    pub repeats: Bundler,
     pub fan_out: FanOut,
     /// Each with the time when it came. A fan-out that has begun is not cut short, as a real one can be.
     pub queued: CommandQueue<(CommandId, u64)>,
@@ -59,6 +61,7 @@ impl Concentrator {
         Self {
             inflow: Inflow::default(),
             bundler: Bundler::new(),
+            repeats: Bundler::new(),
             fan_out: FanOut::new(directory.homes.len() as u16),
             queued: CommandQueue::default(),
             gist: None,

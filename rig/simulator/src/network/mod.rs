@@ -11,6 +11,7 @@ mod mailbox;
 mod naps;
 mod offered;
 mod ports;
+mod replays;
 mod up;
 
 use std::collections::BTreeMap;
@@ -206,6 +207,7 @@ impl Network {
         self.letters.empty(&mut line.mailbox);
         (line.renewals, line.is_current) = Default::default();
         self.naps.end(home);
+        self.up.replays.forget(home);
     }
 
     pub fn end(&mut self, now_us: u64, index: u16, id: u32) {

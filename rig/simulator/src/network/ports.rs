@@ -58,6 +58,8 @@ pub enum Addressee {
 struct Port {
     socket: DeviceSocket,
     batch: SendBatch,
+    /// The readings that its concentrators mark as repeats.
+    repeats: SendBatch,
     /// `None` if the destination's address names it.
     addressee: Option<Addressee>,
 }
@@ -139,7 +141,12 @@ impl Ports {
     ) -> anyhow::Result<usize> {
         let socket = socket?;
         self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.ports.len() as u64))?;
-        self.ports.push(Port { socket, batch: SendBatch::default(), addressee });
+        self.ports.push(Port {
+            socket,
+            batch: SendBatch::default(),
+            repeats: SendBatch::of_lower_effort(),
+            addressee,
+        });
         Ok(self.ports.len() - 1)
     }
 
@@ -154,11 +161,26 @@ impl Ports {
 
     #[inline]
     pub fn send_as_concentrator(&mut self, concentrator: u16, to: SocketAddr, datagram: &[u8]) {
+        let (port, source) = self.of_concentrator(concentrator);
+        self.batch(port).push_from(source, to, datagram);
+    }
+
+    #[inline]
+    pub fn send_repeats(&mut self, concentrator: u16, to: SocketAddr, datagram: &[u8]) {
+        let (port, source) = self.of_concentrator(concentrator);
+        let repeats = &mut self.ports[port].repeats;
+        self.waiting.extend(repeats.is_empty().then_some(port));
+        repeats.push_from(source, to, datagram);
+    }
+
+    /// Its port, and its address there.
+    #[inline]
+    fn of_concentrator(&self, concentrator: u16) -> (usize, Ipv4Addr) {
         if self.shared.is_empty() {
             let source = Ipv4Addr::from_bits(FIRST_CONCENTRATOR + u32::from(concentrator));
-            self.batch(usize::from(concentrator) / CONCENTRATORS_PER_PORT).push_from(source, to, datagram);
+            (usize::from(concentrator) / CONCENTRATORS_PER_PORT, source)
         } else {
-            self.batch(concentrator.into()).push(to, datagram);
+            (concentrator.into(), Ipv4Addr::UNSPECIFIED)
         }
     }
 
@@ -182,8 +204,10 @@ impl Ports {
 
     pub fn flush(&mut self) {
         for port in self.waiting.drain(..) {
-            let Port { socket, batch, .. } = &mut self.ports[port];
-            self.unsent += (batch.len() - socket.send(batch)) as u64;
+            let Port { socket, batch, repeats, .. } = &mut self.ports[port];
+            for batch in [batch, repeats].into_iter().filter(|batch| !batch.is_empty()) {
+                self.unsent += (batch.len() - socket.send(batch)) as u64;
+            }
         }
     }
 

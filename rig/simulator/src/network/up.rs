@@ -11,6 +11,7 @@ use super::concentrator::{Fate, Packet, Peer, fate};
 use super::inflow::Sent;
 use super::offered::is_for_gateway;
 use super::ports::Ports;
+use super::replays::Replays;
 use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
 use crate::wheel::{TICK_US, Tick, Wheel};
 
@@ -19,6 +20,7 @@ pub struct Uplinks {
     wheel: Wheel<Frame<UP_BYTES>>,
     /// Those that are too long for it.
     batches: Wheel<Frame<LONGEST_FRAME>>,
+    pub replays: Replays,
     /// Room for the frames that have just come off the links.
     crossed: Vec<Frame<UP_BYTES>>,
     pub(super) scratch: Scratch,
@@ -32,7 +34,15 @@ impl Uplinks {
     pub fn new(now_us: u64, devices: usize) -> Self {
         let (crossed, scratch, servers, gateways) = Default::default();
         let wheel = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
-        Self { wheel, batches: Wheel::new(now_us), crossed, scratch, servers, gateways }
+        Self {
+            wheel,
+            batches: Wheel::new(now_us),
+            replays: Replays::new(now_us),
+            crossed,
+            scratch,
+            servers,
+            gateways,
+        }
     }
 
     pub(super) fn server<const N: usize>(&self, frame: &Frame<N>) -> &SocketAddr {
@@ -40,7 +50,7 @@ impl Uplinks {
     }
 
     pub(super) fn overflows(&self) -> u64 {
-        self.wheel.overflows + self.batches.overflows
+        self.wheel.overflows + self.batches.overflows + self.replays.wheel.overflows
     }
 
     #[inline(always)]
@@ -205,6 +215,20 @@ impl Network {
         self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| self.up.push(tick, &way, bytes))
     }
 
+    /// Where a device's readings go on the wheel, unless its link is cut.
+    pub(super) fn way_of_readings(&mut self, home: u32, path: Path<'_>) -> Option<Frame<0>> {
+        let line = Some(&self.lines[home as usize]).filter(|line| line.faults & fault::OFFLINE_OUT == 0)?;
+        let server = line.gateway().unwrap_or_else(|| self.up.number(*path.server, &[Kind::Reading as u8]));
+        let concentrator = if path.bundled { line.concentrator } else { NO_CONCENTRATOR };
+        Some(Frame {
+            server,
+            concentrator,
+            address: line.address,
+            news: !line.is_heard(),
+            ..Frame::new(home, &[])
+        })
+    }
+
     /// Empties a concentrator's inflow: into its bundler, and onto the wheel, where each frame meets its own fate.
     pub(super) fn single_out(&mut self, now_us: u64, index: u16) {
         let concentrator = &mut self.exchange.concentrators[usize::from(index)];
@@ -238,7 +262,9 @@ impl Network {
             crossed.iter().for_each(|frame| self.pass_on(now_us, frame));
             return Some((late_us, crossed.len()));
         }
-        let (late_us, due) = self.up.wheel.take(now_us, most)?;
+        let Some((late_us, due)) = self.up.wheel.take(now_us, most) else {
+            return self.carry_replays(now_us, most);
+        };
         let mut crossed = std::mem::take(&mut self.up.crossed);
         due.clone_into(&mut crossed);
         crossed.iter().for_each(|frame| self.pass_on(now_us, frame));
@@ -248,7 +274,7 @@ impl Network {
 
     /// A frame has crossed its link.
     #[inline(always)]
-    fn pass_on<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
+    pub(super) fn pass_on<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
         let Self { up, exchange, ports, .. } = self;
         let Some(concentrator) = exchange.concentrators.get(usize::from(frame.concentrator)) else {
             return (0..frame.copies).for_each(|_| exchange.send_directly(frame, *up.server(frame), ports));

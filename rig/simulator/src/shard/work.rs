@@ -75,6 +75,9 @@ fn fetch_more(
     if footprint != Footprint::Command && line.floods {
         prefetch_all(&papers[index as usize]);
     }
+    if footprint == Footprint::All && line.floods {
+        network.up.replays.prefetch(index);
+    }
 }
 
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next

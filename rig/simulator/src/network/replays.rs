@@ -1,0 +1,149 @@
+//! The readings that flooding devices send again.
+//!
+//! Each reading is sealed once and then kept, so a replay costs only its copies on the way to the kernel. A burst crosses
+//! its link as one entry of a wheel, and takes its frames when it arrives.
+
+use nordlicht_device::Path;
+use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_wire::{Key, Reading};
+
+use super::{Frame, Network, UP_BYTES};
+use crate::wheel::Wheel;
+
+type Sealed = [u8; Reading::LEN];
+
+/// A longer burst goes round a device's kept readings more than once.
+const MOST_KEPT: usize = 32;
+/// How many bursts ahead their frames are fetched.
+const AHEAD: usize = 4;
+
+/// The different readings that one device has last sent.
+#[derive(Default)]
+pub struct Kept {
+    frames: Vec<Sealed>,
+    /// The one that has been kept the longest, once there is no more room.
+    next: u8,
+}
+
+impl Kept {
+    /// Keeps a reading unless it has done so already, and gives up the oldest beyond `room`.
+    #[inline]
+    pub fn keep(&mut self, reading: &Reading, key: &Key, room: usize) {
+        let room = room.clamp(1, MOST_KEPT);
+        if self.frames.iter().any(|frame| Reading::head_of(frame).time_ms == reading.head.time_ms) {
+            return;
+        }
+        if self.frames.len() < room {
+            self.frames.reserve_exact(room - self.frames.len());
+            self.frames.push(reading.seal(key));
+        } else {
+            self.frames[usize::from(self.next)] = reading.seal(key);
+            self.next = (self.next + 1) % self.frames.len() as u8;
+        }
+    }
+
+    /// So many frames, in stretches that lie end to end.
+    #[inline]
+    pub fn burst(&self, count: usize) -> impl Iterator<Item = &[Sealed]> {
+        let kept = self.frames.len();
+        let starts = (0..if kept == 0 { 0 } else { count }).step_by(kept.max(1));
+        starts.map(move |start| &self.frames[..kept.min(count - start)])
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Burst {
+    way: Frame<0>,
+    count: u32,
+}
+
+pub struct Replays {
+    /// By home, up to the last that has flooded.
+    kept: Vec<Kept>,
+    pub(super) wheel: Wheel<Burst>,
+}
+
+impl Replays {
+    pub fn new(now_us: u64) -> Self {
+        Self { kept: Vec::new(), wheel: Wheel::new(now_us) }
+    }
+
+    #[inline]
+    pub fn kept(&mut self, home: u32) -> &mut Kept {
+        if self.kept.len() <= home as usize {
+            self.kept.resize_with(home as usize + 1, Kept::default);
+        }
+        &mut self.kept[home as usize]
+    }
+
+    pub fn forget(&mut self, home: u32) {
+        self.kept.get_mut(home as usize).map(std::mem::take);
+    }
+
+    #[inline]
+    pub fn prefetch(&self, home: u32) {
+        self.kept.get(home as usize).inspect(|kept| prefetch_all(&kept.frames[..]));
+    }
+}
+
+impl Network {
+    /// Sends `count` of a device's kept readings, back to back. They share one draw of the link's delay and loss.
+    pub fn send_replays(&mut self, sent_us: u64, home: u32, path: Path<'_>, count: usize) {
+        let Some(way) = self.way_of_readings(home, path) else { return };
+        let (line, burst) = (&mut self.lines[home as usize], Burst { way, count: count as u32 });
+        self.trips
+            .cross(line.link, &mut line.last_up, sent_us, |tick| self.up.replays.wheel.push(tick, burst));
+    }
+
+    /// Takes bursts of up to `most` frames off their wheel. Returns how late they were, and how many frames they had.
+    pub(super) fn carry_replays(&mut self, now_us: u64, most: usize) -> Option<(u64, usize)> {
+        let (late_us, due) = self.up.replays.wheel.take(now_us, most.div_ceil(MOST_KEPT))?;
+        let due = due.to_vec();
+        due.iter().for_each(|burst| prefetch_at(&self.up.replays.kept, burst.way.home as usize));
+        due.iter().take(AHEAD).for_each(|burst| self.up.replays.prefetch(burst.way.home));
+        for (place, &Burst { way, count }) in due.iter().enumerate() {
+            due.get(place + AHEAD).inspect(|later| self.up.replays.prefetch(later.way.home));
+            let kept = std::mem::take(self.up.replays.kept(way.home));
+            let concentrator = self.exchange.concentrators.get(usize::from(way.concentrator));
+            // The link has carried these readings before, so a real concentrator knows them for repeats, unless it has
+            // only just heard of the device.
+            let are_repeats = !way.news && concentrator.is_some_and(|it| it.faults.is_empty());
+            for frames in kept.burst(count as usize) {
+                if are_repeats {
+                    self.bundle_repeats(now_us, &way, frames);
+                } else {
+                    frames.iter().for_each(|frame| self.pass_on(now_us, &way.with::<UP_BYTES>(frame)));
+                }
+            }
+            *self.up.replays.kept(way.home) = kept;
+        }
+        Some((late_us, due.iter().map(|burst| burst.count as usize).sum()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Interval, ReadingHead, Seat, Values};
+
+    use super::*;
+
+    #[test]
+    fn a_burst_has_as_many_different_readings_as_the_device_has_sent_and_is_always_whole() {
+        let (mut kept, key, seat) = (Kept::default(), Key([3; 16]), Seat { feeder: 1, index: 2 });
+        let mut burst_after = |times_ms: &[u64]| {
+            for &time_ms in times_ms {
+                let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 0 };
+                kept.keep(&Reading { head, values: Values::default() }, &key, 5);
+            }
+            Vec::from_iter(kept.burst(5).flatten().map(|it| Reading::open(it, &key).unwrap().head.time_ms))
+        };
+        assert_eq!(burst_after(&[]), [0; 0]);
+        assert_eq!(burst_after(&[1, 2, 1]), [1, 2, 1, 2, 1]);
+        assert_eq!(burst_after(&[2, 3, 4, 5]), [1, 2, 3, 4, 5]);
+        assert_eq!(burst_after(&[5, 6, 7]), [6, 7, 3, 4, 5]);
+    }
+}
