@@ -9,6 +9,7 @@ use clap::value_parser;
 use nordlicht_api::client::Client;
 use nordlicht_runtime::ClusterDir;
 
+use crate::feeder::Flood;
 use crate::fleet::{Fleet, MOST_DEVICES};
 use crate::search::Search;
 use crate::trial::{self, Outcome};
@@ -33,6 +34,12 @@ pub struct Load {
     /// How long each size is measured.
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
+    /// With each new reading, have every device replay so many different earlier ones.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=50))]
+    replays: u8,
+    /// Bundle the replays among the new readings, as concentrators of release 0.5 do.
+    #[arg(long, requires = "replays")]
+    mixed: bool,
     /// Print a line of JSON for each size.
     #[arg(long)]
     json: bool,
@@ -74,7 +81,8 @@ impl Load {
     }
 
     fn offer(&self, fleet: &Fleet, devices: u32) -> Result<Outcome> {
-        let outcome = trial::run(fleet.feeders(devices)?, devices, fleet.clock()?, self.seconds)?;
+        let flood = Flood { replays: self.replays.into(), is_mixed: self.mixed };
+        let outcome = trial::run(fleet.feeders(devices)?, (devices, flood), fleet.clock()?, self.seconds)?;
         let line = if self.json { serde_json::to_string(&outcome)? } else { describe(&outcome) };
         writeln!(std::io::stdout(), "{line}")?;
         Ok(outcome)

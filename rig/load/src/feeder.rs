@@ -1,5 +1,6 @@
 //! One feeder's made-up devices: the frames that they send, and which readings await an ack.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -13,6 +14,29 @@ use nordlicht_wire::{
 const REPORT_EVERY: u64 = 100;
 /// An ack counts for nothing once its reading is so many windows old.
 const REMEMBERED: u64 = u128::BITS as u64;
+/// The newest of a device's replays is of so many windows ago.
+const REPLAY_AGE: usize = 6;
+
+/// What devices send beside their new readings.
+#[derive(Clone, Copy, Default)]
+pub struct Flood {
+    /// So many different earlier readings for each new one.
+    pub replays: usize,
+    /// They lie among the new ones, unmarked, as concentrators of release 0.5 bundle them.
+    pub is_mixed: bool,
+}
+
+/// What one source is about to send.
+pub struct Outgoing {
+    pub frames: SendBatch,
+    pub repeats: SendBatch,
+}
+
+impl Default for Outgoing {
+    fn default() -> Self {
+        Self { frames: SendBatch::default(), repeats: SendBatch::of_lower_effort() }
+    }
+}
 
 struct Device {
     key: Key,
@@ -31,6 +55,10 @@ pub struct Feeder {
     /// From the first that it has sampled to the last.
     windows: Option<Range<Window>>,
     noise: fastrand::Rng,
+    /// By the first phase of a bundle: its readings in the last windows, the newest first. Only a flood keeps them.
+    sent: BTreeMap<u8, VecDeque<Vec<[u8; Reading::LEN]>>>,
+    /// Whether a reading that counts was acked on time.
+    pub is_served: bool,
 }
 
 impl Feeder {
@@ -40,18 +68,28 @@ impl Feeder {
         let mut order = Vec::from_iter(phases);
         order.sort_unstable();
         let noise = fastrand::Rng::with_seed(id.into());
-        Self { id, gateway, map_version: 0, devices, order, windows: None, noise }
+        Self {
+            id,
+            gateway,
+            map_version: 0,
+            devices,
+            order,
+            windows: None,
+            noise,
+            sent: BTreeMap::new(),
+            is_served: false,
+        }
     }
 
     /// Bundles the readings that are sampled in this part of a window, and returns their number.
-    pub fn sample(&mut self, window: Window, phases: Range<u8>, out: &mut SendBatch) -> u64 {
+    pub fn sample(&mut self, window: Window, phases: Range<u8>, flood: Flood, out: &mut Outgoing) -> u64 {
         let windows = self.windows.get_or_insert(window..window);
         windows.end = window.plus(1);
         let place = |phase| self.order.partition_point(|it| it.0 < phase);
         let due = &self.order[place(phases.start)..place(phases.end)];
         // The cipher would stall on a frame that has just been written, and on a key that is not in the cache.
-        let mut drafts = Vec::with_capacity(due.len());
-        for &(phase, index) in due {
+        let (mut frames, mut keys) = (vec![[0; Reading::LEN]; due.len()], Vec::with_capacity(due.len()));
+        for (&(phase, index), frame) in due.iter().zip(&mut frames) {
             let (seat, device) = (Seat { feeder: self.id, index }, &mut self.devices[index as usize]);
             let baseline_w = (index * 37 % 1000) as i32 - 500;
             if window == windows.start || (window.0 + u64::from(index)).is_multiple_of(REPORT_EVERY) {
@@ -64,7 +102,7 @@ impl Feeder {
                     connection: Default::default(),
                     headroom,
                 };
-                out.bundle(self.gateway, &report.seal(&device.key));
+                out.frames.bundle(self.gateway, &report.seal(&device.key));
             }
             let time_ms = window.start_ms() + u64::from(phase);
             let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
@@ -75,12 +113,31 @@ impl Feeder {
                 state: State::new(Class::Battery, false, 8),
                 is_carried: false,
             };
-            drafts.push((Reading { head, values }.draft(), device.key));
+            Reading { head, values }.draft_into(frame);
+            keys.push(device.key);
             device.unacked |= 1 << (window.0 % REMEMBERED);
         }
-        drafts.iter_mut().for_each(|(frame, key)| Reading::seal_draft(frame, key));
-        drafts.iter().for_each(|(frame, _)| out.bundle(self.gateway, frame));
+        nordlicht_cipher::seal_all(&mut frames, &keys);
+        let sent = self.sent.entry(phases.start).or_default();
+        let replayed = sent.iter().skip(REPLAY_AGE - 1);
+        if flood.is_mixed {
+            for (place, frame) in frames.iter().enumerate() {
+                out.frames.bundle(self.gateway, frame);
+                replayed.clone().for_each(|earlier| out.frames.bundle(self.gateway, &earlier[place]));
+            }
+        } else {
+            out.frames.bundle_all(self.gateway, &frames);
+            replayed.for_each(|earlier| out.repeats.bundle_all(self.gateway, earlier));
+        }
+        if flood.replays > 0 {
+            sent.push_front(frames);
+            sent.truncate(REPLAY_AGE - 1 + flood.replays);
+        }
         due.len() as u64
+    }
+
+    pub fn is_starved(&self) -> bool {
+        !self.is_served && !self.devices.is_empty()
     }
 
     /// Calls `saved` with the sample time of each reading that this ack is the first to cover.
@@ -109,15 +166,39 @@ impl Feeder {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_runtime::{DeviceSocket, RecvBatch};
     use nordlicht_wire::{Credit, Refusal};
 
     use super::*;
 
     #[test]
+    fn a_flood_replays_different_readings_among_the_new_ones_or_apart() {
+        let [sender, gateway] = [0, 1].map(|_| DeviceSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let windows_in = |batch: &mut SendBatch| {
+            let (mut arrived, is_empty) = (RecvBatch::new(1), sender.send(batch) == 0);
+            while !is_empty && gateway.recv(&mut arrived) == 0 {}
+            let frames = arrived.iter().flat_map(|(_, datagram)| Reading::run(datagram));
+            Vec::from_iter(frames.map(|frame| Reading::head_of(frame).window().0))
+        };
+        for (is_mixed, frames, repeats) in
+            [(false, &[1049][..], &[1043, 1042][..]), (true, &[1049, 1043, 1042], &[])]
+        {
+            let mut feeder = Feeder::new(3, gateway.local_addr(), [Key([7; 16])].into_iter());
+            let mut out = Outgoing::default();
+            for window in 1001..1050 {
+                out = Outgoing::default();
+                feeder.sample(Window(window), 0..200, Flood { replays: 2, is_mixed }, &mut out);
+            }
+            assert_eq!([&mut out.frames, &mut out.repeats].map(windows_in), [frames, repeats]);
+        }
+    }
+
+    #[test]
     fn a_reading_counts_once_and_only_for_a_true_ack_that_saves_it() {
         let (key, window, seat) = (Key([7; 16]), Window(1_000), Seat { feeder: 3, index: 1 });
         let mut feeder = Feeder::new(3, "127.0.0.1:1".parse().unwrap(), [key; 50].into_iter());
-        let sent = [0..90, 90..200].map(|phases| feeder.sample(window, phases, &mut SendBatch::default()));
+        let sent = [0..90, 90..200]
+            .map(|phases| feeder.sample(window, phases, Flood::default(), &mut Outgoing::default()));
         assert_eq!(sent[0] + sent[1], 50);
 
         let time_ms = window.start_ms() + u64::from(phase_ms(seat));
