@@ -24,12 +24,10 @@ use crate::disk::{Done, Read, Write, Writer};
 use crate::intake::pool::MOST_WORKERS;
 use crate::live::{Baselines, PowerFiles, PowerJob};
 use crate::pulse::Pulse;
+use crate::sockets::{self, Reader};
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
 
-const SOCKETS: usize = 8;
-/// The sockets are read in turn into the same slots, which then stay in the cache.
-const RECEIVE_SLOTS: usize = 64;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
 /// Beyond this, windows of power are not saved, and requests for them are dropped.
@@ -60,7 +58,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         .num_threads(threads.max(2) - 1)
         .thread_name(|_| "intake".into())
         .build_global()?;
-    let socket = node.device_socket()?.divided(SOCKETS)?;
+    let socket = sockets::divide(node.device_socket()?)?;
     let folder: Arc<dyn Disk> = Arc::new(WatchedDisk::new(node.disk()));
     let power = start_power_thread(&node, config)?;
     while let Some((feeders, store)) = open_log(&node, config, &folder)? {
@@ -127,9 +125,7 @@ fn serve(
         node,
         socket,
         disk,
-        room: socket.receive_buffer()?,
-        received: RecvBatch::new(RECEIVE_SLOTS),
-        received_together: None,
+        reader: Reader::new(socket)?,
         replies: SendBatch::default(),
         out: Outbox::default(),
         dropped_reads: 0,
@@ -155,6 +151,7 @@ fn serve(
         disk.must_yield.store(gateway.budget.is_short_of_cores(), Ordering::Relaxed);
         match rest {
             Rest::None => {}
+            _ if hand_over(io.reader.read_spare(), gateway, io.node.now(), &mut io.replies) => {}
             Rest::Nap(nap) => io.node.wait(nap, &[]),
             Rest::Wait(longest) => io.node.wait(longest, &fds),
         }
@@ -167,11 +164,7 @@ struct Io<'a> {
     pulse: Pulse,
     socket: &'a DeviceSocket,
     disk: &'a DiskThreads,
-    /// The bytes that one socket holds.
-    room: usize,
-    received: RecvBatch,
-    /// From all sockets at once, for a gateway that uses more threads. It waits for them once in each batch.
-    received_together: Option<RecvBatch>,
+    reader: Reader<'a>,
     replies: SendBatch,
     out: Outbox,
     dropped_reads: u64,
@@ -187,27 +180,9 @@ impl Host for Io<'_> {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        let mut all = Received::default();
-        let is_shared = gateway.uses_threads();
-        let mut take = |batch: &RecvBatch| {
-            if !batch.is_empty() {
-                gateway.on_datagrams(now, batch.joined(Reading::LEN), &mut self.replies);
-                all.fill = all.fill.max(batch.most_bytes() as f64 / self.room as f64);
-            }
-            all.is_full |= batch.is_full();
-        };
-        if is_shared {
-            let batch =
-                self.received_together.get_or_insert_with(|| RecvBatch::new(SOCKETS * RECEIVE_SLOTS / 2));
-            self.socket.recv(batch);
-            take(batch);
-        } else {
-            for part in 0..SOCKETS {
-                self.socket.recv_part(part, &mut self.received);
-                take(&self.received);
-            }
-        }
-        all
+        let (batch, received) = self.reader.read(now, gateway.uses_threads());
+        hand_over(batch, gateway, now, &mut self.replies);
+        received
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
@@ -240,6 +215,14 @@ impl Host for Io<'_> {
             }
         }
     }
+}
+
+/// False if the batch is empty.
+fn hand_over(batch: &RecvBatch, gateway: &mut Gateway, now: Mono, replies: &mut SendBatch) -> bool {
+    if !batch.is_empty() {
+        gateway.on_datagrams(now, batch.joined(Reading::LEN), replies);
+    }
+    !batch.is_empty()
 }
 
 /// The reads in their order, each in its newest form. It holds up to `most` beside those in the `queue`.

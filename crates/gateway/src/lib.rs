@@ -21,6 +21,7 @@ mod live;
 mod pulse;
 mod replication;
 mod saved_roster;
+mod sockets;
 pub mod turns;
 
 pub use counters::Counters;

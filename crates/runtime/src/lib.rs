@@ -43,7 +43,7 @@ pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetc
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
 pub use tcp::since_last_data;
-pub use udp::{DeviceSocket, RecvBatch, SendBatch, XdpConfig};
+pub use udp::{DeviceSocket, RecvBatch, SendBatch, Taken, XdpConfig};
 pub use wake::{Waker, wait_readable};
 
 /// Bytes from the operating system's generator.

@@ -1,7 +1,7 @@
 //! Reusable buffers for many datagrams.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
+use std::ops::{AddAssign, Range};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -21,18 +21,34 @@ const MAX_RUN_BYTES: usize = 65_000;
 /// A source, a local address, a place in a batch's bytes, and [`Arrival::stamp_us`].
 type Datagram = (SocketAddr, Ipv4Addr, Range<usize>, u32);
 
+/// What has been read from one socket.
+#[derive(Clone, Copy, Default)]
+pub struct Taken {
+    /// Datagrams that arrived coalesced count as one.
+    pub arrivals: usize,
+    /// About how much of the socket's buffer they took up.
+    pub bytes: usize,
+}
+
+impl AddAssign for Taken {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { arrivals: self.arrivals + other.arrivals, bytes: self.bytes + other.bytes };
+    }
+}
+
 pub struct RecvBatch {
     /// The kernel backs only the pages that datagrams have touched.
     bytes: Vec<u8>,
     datagrams: Vec<Datagram>,
     full: bool,
-    most_bytes: usize,
+    /// What an arrival has lately taken up, as in [`Taken::bytes`].
+    arrival_bytes: usize,
 }
 
 impl RecvBatch {
     /// A slot takes one datagram, or up to 64 that a sender's single call made.
     pub fn new(slots: usize) -> Self {
-        Self { bytes: vec![0; slots.max(1) * SLOT], datagrams: Vec::new(), full: false, most_bytes: 0 }
+        Self { bytes: vec![0; slots.max(1) * SLOT], datagrams: Vec::new(), full: false, arrival_bytes: SLOT }
     }
 
     pub fn len(&self) -> usize {
@@ -43,14 +59,9 @@ impl RecvBatch {
         self.datagrams.is_empty()
     }
 
-    /// A socket used all its slots, so more may be waiting.
+    /// It had no room for more from a socket, so more may be waiting.
     pub fn is_full(&self) -> bool {
         self.full
-    }
-
-    /// About how much of its buffer the batch took up, in the socket where that was most.
-    pub fn most_bytes(&self) -> usize {
-        self.most_bytes
     }
 
     /// Each datagram with its source. Those of one source are in the order of arrival.
@@ -92,37 +103,70 @@ impl RecvBatch {
         });
     }
 
+    fn clear(&mut self) {
+        self.datagrams.clear();
+        self.full = false;
+    }
+
     /// Each of the `count` sockets gets a like share of the slots.
     pub(super) fn fill<'a>(&mut self, sockets: impl Iterator<Item = BorrowedFd<'a>>, count: usize) {
-        let share = self.bytes.len() / SLOT / count * SLOT;
-        self.datagrams.clear();
-        (self.full, self.most_bytes) = (false, 0);
+        self.clear();
+        let share = self.bytes.len() / SLOT / count;
         for (index, socket) in sockets.enumerate() {
-            self.fill_slots(socket, index * share..(index + 1) * share);
+            self.full |= self.fill_slots(socket, index * share..(index + 1) * share).arrivals == share;
         }
     }
 
-    fn fill_slots(&mut self, socket: BorrowedFd, place: Range<usize>) {
-        let (mut start, mut bytes) = (place.start, 0);
-        for slots in self.bytes[place.clone()].chunks_mut(sys::PER_CALL * SLOT) {
-            let wanted = slots.len() / SLOT;
+    /// Empties one socket after another, until it has about `most_bytes` or no more slots.
+    pub(super) fn fill_in_order<'a>(
+        &mut self,
+        sockets: impl Iterator<Item = (usize, BorrowedFd<'a>)>,
+        most_bytes: usize,
+        mut on_taken: impl FnMut(usize, Taken),
+    ) {
+        self.clear();
+        let (mut free, mut left) = (0..self.bytes.len() / SLOT, most_bytes);
+        for (part, socket) in sockets {
+            loop {
+                let wanted = left.div_ceil(self.arrival_bytes).min(free.len());
+                let taken = self.fill_slots(socket, free.start..free.start + wanted);
+                (free.start, left) = (free.start + taken.arrivals, left.saturating_sub(taken.bytes));
+                if let Some(bytes) = taken.bytes.checked_div(taken.arrivals) {
+                    // A single datagram among trains must not bring a whole batch of trains.
+                    self.arrival_bytes = bytes.max(self.arrival_bytes / 2);
+                    on_taken(part, taken);
+                }
+                if taken.arrivals < wanted {
+                    break;
+                }
+                if left == 0 || free.is_empty() {
+                    self.full = true;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn fill_slots(&mut self, socket: BorrowedFd, slots: Range<usize>) -> Taken {
+        let mut taken = Taken::default();
+        for room in self.bytes[slots.start * SLOT..slots.end * SLOT].chunks_mut(sys::PER_CALL * SLOT) {
+            let wanted = room.len() / SLOT;
             let filled = sys::receive(
                 socket,
-                slots.chunks_mut(SLOT),
+                room.chunks_mut(SLOT),
                 |Arrival { from, local, len, segment, stamp_us }| {
-                    let end = start + len;
-                    let starts = (start..end).step_by(segment.max(1));
+                    let start = (slots.start + taken.arrivals) * SLOT;
+                    let (end, starts) = (start + len, (start..start + len).step_by(segment.max(1)));
                     self.datagrams
                         .extend(starts.map(|at| (from, local, at..end.min(at + segment), stamp_us)));
-                    (start, bytes) = (start + SLOT, bytes + len + KERNEL_OVERHEAD);
+                    taken += Taken { arrivals: 1, bytes: len + KERNEL_OVERHEAD };
                 },
             );
             if filled < wanted {
                 break;
             }
         }
-        self.full |= start == place.end;
-        self.most_bytes = self.most_bytes.max(bytes);
+        taken
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-pub use batch::{RecvBatch, SendBatch};
+pub use batch::{RecvBatch, SendBatch, Taken};
 use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt};
 use nordlicht_core::message::member::Report;
@@ -177,6 +177,19 @@ impl DeviceSocket {
     /// [`Self::recv`] from one of the sockets into which it is [`Self::divided`].
     pub fn recv_part(&self, part: usize, batch: &mut RecvBatch) -> usize {
         batch.fill(self.fds().nth(part).into_iter(), 1);
+        self.on_received(batch)
+    }
+
+    /// [`Self::recv`] from these parts, each only if those before it are empty, until it has about `most_bytes`.
+    /// `on_taken` learns what has come from which.
+    pub fn recv_in_order(
+        &self,
+        parts: &[usize],
+        (batch, most_bytes): (&mut RecvBatch, usize),
+        on_taken: impl FnMut(usize, Taken),
+    ) -> usize {
+        let sockets = parts.iter().map(|&part| (part, self.port.receivers[part].as_fd()));
+        batch.fill_in_order(sockets, most_bytes, on_taken);
         self.on_received(batch)
     }
 

@@ -1,0 +1,161 @@
+//! How a gateway reads its sockets, among which the kernel divides the sources.
+//!
+//! A socket is read only when those before it are empty. If more arrives than the gateway can take, the first sockets
+//! thus stay fresh, and the kernel drops what comes for the last. Read in turn, all would stay full, and every reading
+//! would be late by the time it was read.
+//!
+//! What concentrators have marked as repeats comes to a spare socket, which is read only in place of a rest.
+
+use std::io;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_runtime::{DeviceSocket, RecvBatch, Taken};
+
+use crate::turns::Received;
+
+/// The spare socket comes after these.
+const SOCKETS: usize = 8;
+/// A batch of this size is still in the core's cache when its frames are opened.
+const BATCH_BYTES: usize = 128 << 10;
+/// Threads that share a batch wait for each other once in each, so they get larger ones.
+const SHARED_BATCH_BYTES: usize = 1 << 20;
+/// Without concentrators, each takes one small datagram.
+const SLOTS: usize = 128;
+/// After this long the first socket becomes the last, so that none is starved for good.
+const TURN: Duration = Duration::from_secs(2);
+/// The sockets' arrivals are compared over this time.
+const COMPARED_OVER: Duration = Duration::from_millis(100);
+
+pub fn divide(socket: DeviceSocket) -> io::Result<DeviceSocket> {
+    socket.divided(SOCKETS)?.with_spare_part()
+}
+
+/// Reads a socket that [`divide`] has given.
+pub struct Reader<'a> {
+    socket: &'a DeviceSocket,
+    /// The bytes that one socket holds.
+    room: usize,
+    order: Order,
+    /// By socket: all that has been read, and the bytes since the last read that emptied all sockets.
+    taken: [Taken; SOCKETS],
+    queued_bytes: [usize; SOCKETS],
+    batch: RecvBatch,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(socket: &'a DeviceSocket) -> io::Result<Self> {
+        let (order, taken, queued_bytes) = Default::default();
+        Ok(Self {
+            socket,
+            room: socket.receive_buffer()?,
+            order,
+            taken,
+            queued_bytes,
+            batch: RecvBatch::new(SLOTS),
+        })
+    }
+
+    /// One batch of what is not marked, for one thread or to be shared among several.
+    pub fn read(&mut self, now: Mono, is_shared: bool) -> (&RecvBatch, Received) {
+        let Self { socket, taken, queued_bytes, batch, .. } = self;
+        let order = self.order.next(now, |part| taken[part].arrivals as u64 + socket.kernel_drops_of(part));
+        let fullest =
+            |bytes: &[usize; SOCKETS]| bytes.iter().copied().fold(0, usize::max) as f64 / self.room as f64;
+        let (before, most_bytes) =
+            (fullest(queued_bytes), if is_shared { SHARED_BATCH_BYTES } else { BATCH_BYTES });
+        socket.recv_in_order(&order, (batch, most_bytes), |part, more| {
+            taken[part] += more;
+            queued_bytes[part] += more.bytes;
+        });
+        let received = Received { fill: fullest(queued_bytes) - before, is_full: batch.is_full() };
+        if !received.is_full {
+            queued_bytes.fill(0);
+        }
+        (batch, received)
+    }
+
+    /// One batch of repeats.
+    pub fn read_spare(&mut self) -> &RecvBatch {
+        self.socket.recv_in_order(&[SOCKETS], (&mut self.batch, BATCH_BYTES), |_, _| {});
+        &self.batch
+    }
+}
+
+#[derive(Default)]
+struct Order {
+    reads: usize,
+    /// By socket: whether it has lately had over twice the mean of the arrivals.
+    is_loud: [bool; SOCKETS],
+    /// By socket: the arrivals that had been read or dropped at the last comparison.
+    arrivals: [u64; SOCKETS],
+    compares_at: Mono,
+}
+
+impl Order {
+    /// The order of the next read. `arrivals` tells how many a socket has had so far, read or dropped.
+    ///
+    /// A flood from one source would never leave its socket empty. So loud sockets come last, but for one read in
+    /// [`SOCKETS`]: that is the share which they would get in turn.
+    fn next(&mut self, now: Mono, arrivals: impl FnMut(usize) -> u64) -> [usize; SOCKETS] {
+        if now >= self.compares_at {
+            self.compares_at = now + COMPARED_OVER;
+            let before = std::mem::replace(&mut self.arrivals, std::array::from_fn(arrivals));
+            let new: [u64; SOCKETS] = std::array::from_fn(|it| self.arrivals[it].saturating_sub(before[it]));
+            self.is_loud = new.map(|count| count * SOCKETS as u64 > 2 * new.iter().sum::<u64>());
+        }
+        self.reads += 1;
+        let first = (now.0 / TURN.as_micros() as u64) as usize;
+        let mut order = std::array::from_fn(|place| (first + place) % SOCKETS);
+        order.sort_by_key(|&socket| self.is_loud[socket] != self.reads.is_multiple_of(SOCKETS));
+        order
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What the gateway can read in a millisecond, and what one socket holds.
+    const CAPACITY: u64 = 1000;
+    const BUFFER: u64 = 200 * CAPACITY;
+
+    /// By socket: the arrivals that were read in the turns of all sockets, of those that had waited for under 300 ms.
+    fn fresh(per_ms: [u64; SOCKETS]) -> [u64; SOCKETS] {
+        let (mut order, mut fresh) = (Order::default(), [0; SOCKETS]);
+        let mut queues = [const { std::collections::VecDeque::<(u64, u64)>::new() }; SOCKETS];
+        let mut held = [0; SOCKETS];
+        for ms in 0..SOCKETS as u64 * TURN.as_millis() as u64 {
+            for socket in 0..SOCKETS {
+                let taken = per_ms[socket].min(BUFFER - held[socket]);
+                queues[socket].extend((taken > 0).then_some((ms, taken)));
+                held[socket] += taken;
+            }
+            let mut left = CAPACITY;
+            for socket in order.next(Mono(ms * 1000), |socket| per_ms[socket] * ms) {
+                while let Some((at_ms, count)) = queues[socket].front_mut().filter(|_| left > 0) {
+                    let read = left.min(*count);
+                    (*count, held[socket], left) = (*count - read, held[socket] - read, left - read);
+                    fresh[socket] += if ms - *at_ms < 300 { read } else { 0 };
+                    queues[socket].pop_front_if(|(_, count)| *count == 0);
+                }
+            }
+        }
+        fresh.map(|count| count / (SOCKETS as u64 * TURN.as_millis() as u64))
+    }
+
+    #[test]
+    fn at_seven_times_the_capacity_most_of_it_goes_to_fresh_readings_and_every_socket_has_its_share() {
+        let fresh = fresh([7 * CAPACITY / 8; SOCKETS]);
+        assert!(fresh.iter().all(|it| *it > CAPACITY * 3 / 4 / SOCKETS as u64), "{fresh:?}");
+    }
+
+    #[test]
+    fn a_flood_into_one_socket_delays_no_other() {
+        let mut per_ms = [CAPACITY / 10; SOCKETS];
+        per_ms[3] = 50 * CAPACITY;
+        let mut fresh = fresh(per_ms);
+        fresh[3] = CAPACITY;
+        assert!(fresh.iter().all(|it| *it >= CAPACITY / 10 - 1), "{fresh:?}");
+    }
+}
