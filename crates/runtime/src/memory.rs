@@ -38,12 +38,14 @@ pub fn prefetch_bytes<T>(value: &T, bytes: std::ops::Range<usize>) {
     }
 }
 
+/// It asks for the second level of the cache. An EPYC ignores hints for the first while about 16 lines are on their way
+/// there. See `journal/dropped-prefetches.md`.
 #[inline(always)]
 fn prefetch_line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has the instruction, and it never faults.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
+        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T1);
     }
     #[cfg(target_arch = "aarch64")]
     // SAFETY: every arm64 processor has the instruction, and it never faults.
