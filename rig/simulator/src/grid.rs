@@ -154,13 +154,6 @@ impl TrueGrid {
         self.step(self.steps_taken).filter(|&(at_us, _)| at_us <= now_us).inspect(|_| self.steps_taken += 1)
     }
 
-    /// Whether a step comes within the first of these times, or came within the second.
-    pub fn steps_within(&self, now_us: u64, (ahead_us, ago_us): (u64, u64)) -> bool {
-        let mut around =
-            (self.steps_taken.saturating_sub(1)..=self.steps_taken).filter_map(|it| self.step(it));
-        around.any(|(at_us, _)| (now_us.saturating_sub(ago_us)..now_us + ahead_us).contains(&at_us))
-    }
-
     fn step(&self, number: u64) -> Option<(u64, Step)> {
         let round =
             number.checked_div(self.steps.len() as u64).filter(|&round| self.endless || round == 0)?;

@@ -87,7 +87,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
         let build = move |number| {
             let ((pieces, received, status), reports) = (unbuilt.pop_front()?, reports.clone());
             let report = move |report| drop(reports.send(Input::Report(report)));
-            let shard = Shard::new(plan.clone(), (number, thread), &pieces, boot, verifier.clone(), sockets);
+            let shard = Shard::new(plan.clone(), number, &pieces, boot, verifier.clone(), sockets);
             let shard = shard.map_err(|error| report(Report::Finished(Err(error)))).ok()?;
             Some(Running::new(shard, received, Box::new(report), status))
         };

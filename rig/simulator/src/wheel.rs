@@ -118,18 +118,23 @@ impl<T: Copy> Wheel<T> {
         self.spare.extend((before as u32..after as u32).rev().map(|chunk| chunk * CHUNK));
     }
 
+    /// The last tick that is due and has nothing left, in it or before it.
+    pub fn done_through(&mut self, now_us: u64) -> Tick {
+        while self.current.end == 0 && self.first <= now_us / TICK_US {
+            match self.slots.pop_front() {
+                Some(slot) => (self.first, self.current) = (self.first + 1, slot),
+                None => self.first = now_us / TICK_US + 1,
+            }
+        }
+        self.first.saturating_sub(1 + Tick::from(self.current.end != 0))
+    }
+
     /// Up to `most` entries of the earliest tick that is due, in the order of their pushes, and how late
     /// they are in microseconds.
     pub fn take(&mut self, now_us: u64, most: usize) -> Option<(u64, &[T])> {
-        while self.current.end == 0 {
-            if self.first > now_us / TICK_US {
-                return None;
-            }
-            let Some(slot) = self.slots.pop_front() else {
-                self.first = now_us / TICK_US + 1;
-                return None;
-            };
-            (self.first, self.current) = (self.first + 1, slot);
+        self.done_through(now_us);
+        if self.current.end == 0 {
+            return None;
         }
         self.taken.clear();
         while self.taken.len() < most && self.current.end != 0 {
@@ -164,7 +169,9 @@ mod tests {
         assert_eq!(wheel.take(101 * TICK_US, 2), Some((TICK_US, &['a'][..])));
         assert_eq!(wheel.take(102 * TICK_US - 1, 2), None);
         assert_eq!(wheel.take(102 * TICK_US, 2), Some((0, &['b', 'c'][..])));
+        assert_eq!(wheel.done_through(103 * TICK_US), 101);
         assert_eq!(wheel.take(102 * TICK_US + 9, 2), Some((9, &['d'][..])));
+        assert_eq!(wheel.done_through(103 * TICK_US), 103);
         assert_eq!(wheel.take(4999 * TICK_US, 2), None);
         assert_eq!(wheel.take(5000 * TICK_US, 2), Some((0, &['e'][..])));
         assert_eq!(wheel.take(9000 * TICK_US, 2), None);

@@ -221,6 +221,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.is_active(now) || now >= self.greet_at
     }
 
+    /// Which commands make it a voter: see [`nordlicht_wire::Summons`]. Only a welcome changes it.
+    #[inline]
+    pub fn rank(&self) -> u8 {
+        self.rank
+    }
+
     /// It takes effect with the next window that has not been scheduled.
     pub fn set_interval(&mut self, interval: Interval) {
         self.schedule.wanted = interval;

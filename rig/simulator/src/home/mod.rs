@@ -320,6 +320,8 @@ impl Home {
             return;
         }
         line.set_gateway(None);
+        // They came while it was off.
+        world.network.stamps.take_all(line.concentrator, index, |_, _| {});
         let claim = self.household.appliance.claim(0.0, &self.household.battery, world.factory.battery_wh);
         let provision = world.factory.provision(
             (papers.id, papers.key_list),

@@ -2,11 +2,11 @@
 
 use nordlicht_device::Order;
 use nordlicht_record::Applied;
-use nordlicht_runtime::true_monotonic_us;
 
+use super::round::{Homes, ROUND, Visit};
 use super::visit::Hearing;
 use super::{Home, World};
-use crate::network::Parsed;
+use crate::network::{Parsed, Reader};
 
 /// What a home and the record need of an order.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,17 +23,39 @@ impl Acting {
     }
 }
 
-impl Home {
-    /// Takes a command that was expected to change nothing. If it does change what the law asks of the device, it
-    /// counts as applied at the real time, like any other.
-    #[inline(never)]
-    pub(super) fn hear_renewal(&mut self, world: &mut World, index: u32, arrived_us: u64, parsed: &Parsed) {
-        let order = self.device.order(self.household.clock.read(arrived_us));
-        if order.is_some_and(|order| order.response == parsed.terms.command.head.response) {
-            self.hear_command(world, index, arrived_us, parsed);
-        } else {
-            self.hear_rare_command(world, index, true_monotonic_us(), parsed);
+/// Gives each visited home the commands whose [stamps](crate::network::Stamps) are not after its visit.
+#[inline(never)]
+pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &mut Reader, mut visits: &[Visit]) {
+    while let Some(first) = visits.first() {
+        let concentrator_of = |visit: &Visit| world.network.lines[visit.index as usize].concentrator;
+        let concentrator = concentrator_of(first);
+        let neighbours;
+        (neighbours, visits) =
+            visits.split_at(visits.iter().take_while(|visit| concentrator_of(visit) == concentrator).count());
+        let mut place = 0;
+        while let Some((id, after)) = world.network.stamps.next(concentrator, place) {
+            place = after;
+            let (mut stamped, mut count) = ([(0, 0); ROUND], 0);
+            let mut take = world.network.stamps.taker(concentrator, after);
+            for visit in neighbours {
+                let stamp_us = take(visit.index, visit.at_us);
+                stamped[count % ROUND] = (visit.index, stamp_us.unwrap_or(0));
+                count += usize::from(stamp_us.is_some());
+            }
+            drop(take);
+            let Some(parsed) = (count > 0).then(|| known.get(id)).flatten() else { continue };
+            for &(index, stamp_us) in &stamped[..count] {
+                homes.at(index).hear_command(world, index, stamp_us, parsed);
+            }
         }
+    }
+}
+
+impl Home {
+    /// [`read_commands`] for one home.
+    #[inline(always)]
+    pub fn read_commands(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
+        read_commands(Homes::one(self, index), world, known, &[Visit::new(index, now_us, 0)]);
     }
 
     /// [`Self::hear_command`], without a copy of its code.
@@ -88,7 +110,6 @@ impl Home {
             self.household.set_following(world, false);
             world.acts(index, now_us, 0);
         }
-        world.network.lines[index as usize].is_current = false;
         self.reconsider_nap(world, index, now_us);
     }
 }

@@ -9,7 +9,7 @@ use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 use nordlicht_wire::Values;
 
 use super::sampling::Taken;
-use super::{Home, World, acks, measuring, sampling};
+use super::{Home, World, acks, measuring, obeying, sampling};
 use crate::network::Reader;
 
 /// The homes of this round and of the next fit the first-level cache.
@@ -118,19 +118,12 @@ pub struct Round<'a> {
 impl Round<'_> {
     /// No home may have two of the `visits`.
     pub fn play(mut self, homes: &mut Homes, world: &mut World, known: &mut Reader, visits: &mut [Visit]) {
-        read_commands(homes.borrow(), world, known, visits);
+        obeying::read_commands(homes.borrow(), world, known, visits);
         acks::read(homes.borrow(), world, visits);
         measuring::measure(homes.borrow(), world, visits, self.next);
         let mut taken = Taken::default();
         sampling::wake(homes.borrow(), world, visits, &mut self, &mut taken);
         world.network.send_samples(&mut taken.samples, &taken.unsent);
         world.sampled(&taken.samples);
-    }
-}
-
-#[inline(never)]
-fn read_commands(mut homes: Homes, world: &mut World, known: &mut Reader, visits: &[Visit]) {
-    for visit in visits {
-        homes.at(visit.index).read_renewal(world, known, visit.index, visit.at_us);
     }
 }

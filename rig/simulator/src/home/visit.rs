@@ -101,6 +101,7 @@ impl Home {
         let planned = self.device.next_wake();
         let now = self.household.clock.read(now_us);
         self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));
+        world.network.lines[index as usize].rank = self.device.rank();
         if self.device.next_wake() != planned || world.network.naps.has(index) {
             self.set_alarm(world, index, now_us);
         }

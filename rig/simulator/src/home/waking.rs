@@ -1,6 +1,6 @@
 //! When a device is visited, and how it makes up for what has waited since its last visit.
 //!
-//! Three things may wait: acks that save readings, a command that only renews the last, and a sample during a
+//! Three things may wait: acks that save readings, commands, and a sample during a
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
@@ -110,7 +110,7 @@ impl Home {
         while let Some(due_us) = world.network.nap_over(index, now_us) {
             self.end_nap(world, known, index, (due_us, now_us));
         }
-        self.read_renewal(world, known, index, now_us);
+        self.read_commands(world, known, index, now_us);
     }
 
     #[inline(never)]
@@ -125,15 +125,6 @@ impl Home {
     pub fn reconsider_nap(&mut self, world: &mut World, index: u32, now_us: u64) {
         if world.network.naps.has(index) {
             self.set_alarm(world, index, now_us);
-        }
-    }
-
-    #[inline(always)]
-    pub(super) fn read_renewal(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
-        while let Some((arrived, id)) = world.network.lines[index as usize].renewals.take(now_us / TICK_US) {
-            if let Some(parsed) = known.get_recent(id) {
-                self.hear_renewal(world, index, arrived * TICK_US, parsed);
-            }
         }
     }
 

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use nordlicht_concentrator::{Bundler, READING_LINGER};
 use nordlicht_core::Mono;
-use nordlicht_scenario::Link;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
@@ -131,14 +130,6 @@ impl Network {
     pub fn nap_over(&self, home: u32, until_us: u64) -> Option<u64> {
         let least = self.trips.least(self.lines[home as usize].link);
         self.naps.over(home, until_us / TICK_US + least).map(|shows| (shows - least) * TICK_US)
-    }
-
-    /// Lists all homes that have napped through a sample.
-    pub fn list_napping(&self, now_us: u64, napping: &mut Vec<u32>) {
-        let longest = Link::ALL.map(|link| self.trips.least(link)).into_iter().fold(0, Tick::max);
-        napping.clear();
-        self.naps.list_over(0..self.lines.len() as u32, now_us / TICK_US + longest, napping);
-        napping.retain(|&home| self.nap_over(home, now_us).is_some());
     }
 
     /// The sweep that is most overdue, if any is due. It lists in `napping` the homes whose readings can have arrived.

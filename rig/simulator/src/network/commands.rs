@@ -3,7 +3,6 @@
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
-use std::num::NonZeroU16;
 use std::sync::{Mutex, MutexGuard};
 
 use nordlicht_device::Terms;
@@ -60,25 +59,24 @@ impl Gist {
 /// Parses a command once for a run of devices.
 pub struct Reader<'a> {
     all: &'a Commands,
-    /// The last two, since so many renewals can wait on a line.
-    last: [Option<Parsed<'a>>; 2],
-    older: usize,
+    /// In a swing, several commands wait for each device.
+    last: [Option<Parsed<'a>>; 6],
+    oldest: usize,
 }
 
 impl<'a> Reader<'a> {
-    /// As [`Commands::recent`].
+    /// As [`Commands::get`].
     #[inline(always)]
-    pub fn get_recent(&mut self, low_bits: NonZeroU16) -> Option<&Parsed<'a>> {
-        let is_it =
-            |last: &Option<Parsed>| last.as_ref().is_some_and(|last| last.id as u16 == low_bits.get());
-        let place = self.last.iter().position(is_it).unwrap_or_else(|| self.parse(low_bits));
+    pub fn get(&mut self, id: CommandId) -> Option<&Parsed<'a>> {
+        let is_it = |last: &Option<Parsed>| last.as_ref().is_some_and(|last| last.id == id);
+        let place = self.last.iter().position(is_it).unwrap_or_else(|| self.parse(id));
         self.last[place].as_ref()
     }
 
     #[cold]
-    fn parse(&mut self, low_bits: NonZeroU16) -> usize {
-        let place = self.older;
-        (self.last[place], self.older) = (self.all.get(self.all.recent(low_bits)), 1 - place);
+    fn parse(&mut self, id: CommandId) -> usize {
+        let place = self.oldest;
+        (self.last[place], self.oldest) = (self.all.get(id), (place + 1) % self.last.len());
         place
     }
 }
@@ -142,14 +140,8 @@ impl Commands {
         Some(Parsed { id, terms: Terms::of(Command::parse(&received.bytes).ok()?), received })
     }
 
-    /// The newest id with these low bits.
-    pub fn recent(&self, low_bits: NonZeroU16) -> CommandId {
-        let next = self.first.wrapping_add(self.kept.len() as CommandId);
-        next.wrapping_sub((next as u16).wrapping_sub(low_bits.get()).into())
-    }
-
     pub fn reader(&self) -> Reader<'_> {
-        Reader { all: self, last: [None, None], older: 0 }
+        Reader { all: self, last: [const { None }; _], oldest: 0 }
     }
 
     /// Oldest first.

@@ -50,8 +50,6 @@ pub struct Concentrator {
     pub queued: CommandQueue<(CommandId, u64)>,
     /// That of the last command that it fanned out.
     pub gist: Option<Gist>,
-    /// When it is worth looking for the renewals that wait on its links, if any may.
-    pub renewed_us: Option<u64>,
     pub busy_until_us: u64,
     pub parked: Vec<Packet>,
 }
@@ -65,7 +63,6 @@ impl Concentrator {
             fan_out: FanOut::new(directory.homes.len() as u16),
             queued: CommandQueue::default(),
             gist: None,
-            renewed_us: None,
             busy_until_us: 0,
             faults: Vec::new(),
             parked: Vec::new(),

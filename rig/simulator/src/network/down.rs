@@ -1,20 +1,15 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
-use std::num::NonZeroU16;
-
 use nordlicht_runtime::prefetch;
-use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, frames};
+use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
 
 use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
 use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault};
-use crate::wheel::{TICK_US, Tick, Wheel};
+use crate::wheel::Wheel;
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
-
-/// Nine in ten of a fan-out's copies have crossed their links after this long.
-const MOST_ARRIVE_US: u64 = 20_000;
 
 pub(super) struct Links<'a> {
     pub lines: &'a mut [Line],
@@ -25,43 +20,27 @@ pub(super) struct Links<'a> {
 /// What is on its way to the devices. Each kind has its own wheel, so that commands can go first.
 pub struct Downlinks {
     pub known: Commands,
-    /// A device's index, and a command for it.
+    /// A device's index, and a command for it that can't wait for a [stamp](super::Stamps).
     pub commands: Wheel<(u32, CommandId)>,
     /// Refusals, and acks that the mailbox would not take.
     pub acks: Wheel<Frame<ACK_BYTES>>,
     /// Welcomes and routes.
     pub notices: Wheel<Frame<DOWN_BYTES>>,
-    /// A tick at which the shard wakes, as it does at every second. The commands of the tick before come off
-    /// the wheel with its own, so that neighbours in memory are served together.
-    wakes_at: Tick,
     /// Room for each link's place in one fan-out.
     places: Vec<u16>,
 }
 
 impl Downlinks {
-    pub fn new(now_us: u64, wakes_at: Tick, devices: usize) -> Self {
-        // At an edge, a command and its successor are on every link at once.
+    pub fn new(now_us: u64, devices: usize) -> Self {
+        // At an edge, a command and its successor are on every link of a direct device at once.
         let commands = Wheel::new(now_us).with_room(2 * devices, (0, 0));
         let acks = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
         let notices = Wheel::new(now_us).with_room(devices / 4, Frame::new(0, &[]));
-        Self { known: Commands::default(), commands, acks, notices, wakes_at, places: Vec::new() }
+        Self { known: Commands::default(), commands, acks, notices, places: Vec::new() }
     }
 
     pub fn overflows(&self) -> u64 {
         self.known.overflows + self.commands.overflows + self.acks.overflows + self.notices.overflows
-    }
-
-    #[inline(always)]
-    fn command(&mut self, tick: Tick, home: u32, id: CommandId) {
-        self.commands.push(tick + (tick ^ self.wakes_at) % 2, (home, id));
-    }
-
-    /// Has renewals that are still on a link delivered on the real clock, where a fault may meet them.
-    pub fn single_out(&mut self, now_us: u64, home: u32, line: &mut Line) {
-        line.is_current = false;
-        while let Some((arrives, id)) = line.renewals.pop(now_us / TICK_US) {
-            self.command(arrives, home, self.known.recent(id));
-        }
     }
 
     #[inline(always)]
@@ -181,7 +160,7 @@ impl Network {
                         Some(_) if !line.takes_commands() || group.is_some() && !line.greeted_directly => {}
                         Some(id) => {
                             trips.cross(line.link, &mut line.last_down, now_us, |tick| {
-                                down.command(tick, home, id)
+                                down.commands.push(tick, (home, id))
                             });
                         }
                         None if kind != Kind::Command => {
@@ -194,27 +173,19 @@ impl Network {
         })
     }
 
-    /// Lists the homes of one concentrator at which renewals have arrived and wait. False if there is no such concentrator.
-    pub fn list_renewed(&mut self, now_us: u64, homes: &mut Vec<u32>) -> bool {
-        let is_due = |it: &&mut Concentrator| it.renewed_us.is_some_and(|at_us| at_us <= now_us);
-        let Some(concentrator) = self.exchange.concentrators.iter_mut().find(is_due) else { return false };
-        homes.clear();
-        concentrator.renewed_us = None;
-        for home in concentrator.directory.homes.clone() {
-            match self.lines[home as usize].renewals.has_arrived(now_us / TICK_US) {
-                Some(true) => homes.push(home),
-                Some(false) => concentrator.renewed_us = Some(now_us + MOST_ARRIVE_US),
-                None => {}
-            }
-        }
-        true
+    /// Has the commands that are still on a link delivered on the real clock, where a fault may meet them.
+    pub fn single_out_commands(&mut self, home: u32, down: &mut Downlinks) {
+        let concentrator = self.lines[home as usize].concentrator;
+        self.stamps.take_all(concentrator, home, |arrives, id| down.commands.push(arrives, (home, id)));
     }
 
     /// Starts the fan-outs that are due, to about `most` devices, and says whether more are waiting.
     ///
-    /// Each is worked out at once, with the time at which its turn would come for each device.
-    pub fn fan_out(&mut self, now_us: u64, mut most: usize, down: &mut Downlinks) -> bool {
-        for concentrator in &mut self.exchange.concentrators {
+    /// Each is worked out at once, with the time at which its turn would come for each device. With `is_watched`,
+    /// somebody sees at once what devices do with their commands.
+    pub fn fan_out(&mut self, now_us: u64, mut most: usize, is_watched: bool, down: &mut Downlinks) -> bool {
+        let may_wait = !is_watched && self.trips.is_orderly();
+        for (index, concentrator) in (0..).zip(&mut self.exchange.concentrators) {
             if concentrator.queued.is_empty()
                 || concentrator.busy_until_us > now_us
                 || !concentrator.is_running()
@@ -230,41 +201,40 @@ impl Network {
             let start_us = came_us.max(concentrator.busy_until_us);
             most = most.saturating_sub(lines.len());
             concentrator.busy_until_us = start_us + FAN_OUT_US * lines.len() as u64;
-            let gist =
-                down.known.get(id).map(|it| Gist::of(&it.terms.command, concentrator.directory.feeder));
+            let Some(command) = down.known.get(id).map(|it| it.terms.command) else { continue };
             // What a concentrator sends under a fault may reach nobody.
-            let gist = gist.filter(|_| concentrator.faults.is_empty());
+            let gist =
+                concentrator.faults.is_empty().then(|| Gist::of(&command, concentrator.directory.feeder));
             let last = std::mem::replace(&mut concentrator.gist, gist);
             let renews = gist.zip(last).is_some_and(|(gist, last)| gist.renews(last));
-            let renewal = NonZeroU16::new(id as u16).filter(|_| renews);
+            let summons = Summons { quota: command.head.quota, estimate_mhz: command.head.estimate_mhz };
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
-            if renewal.is_some() {
-                concentrator.renewed_us.get_or_insert(sent_us + MOST_ARRIVE_US);
-            }
+            let mut delivery = self.stamps.begin(id, homes.clone(), sent_us);
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
             down.places.resize(lines.len(), 0);
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
             for (link, (home, line)) in homes.zip(lines).enumerate() {
-                line.is_current &= renews;
                 if !(line.is_heard() && line.takes_commands()) {
                     continue;
                 }
-                let may_wait = renewal.filter(|_| line.is_current && self.naps.has(home));
-                let copied_us = sent_us + FAN_OUT_US * u64::from(down.places[link]);
-                let crossed = self.trips.cross(
+                // A new voter must be woken on time.
+                let is_summoned = summons.is_member(line.rank) && self.naps.has(home);
+                let waits = may_wait && line.faults & fault::HOLD == 0 && !is_summoned;
+                self.trips.cross(
                     line.link,
                     &mut line.last_down,
-                    copied_us,
+                    sent_us + FAN_OUT_US * u64::from(down.places[link]),
                     #[inline(always)]
-                    |tick| match may_wait {
-                        Some(id) if line.renewals.put(id, tick) => {}
-                        _ => down.command(tick, home, id),
+                    |tick| {
+                        if !(waits && delivery.put(link, tick)) {
+                            down.commands.push(tick, (home, id));
+                        }
                     },
                 );
-                line.is_current |= crossed.is_some();
             }
+            self.stamps.add(index, delivery, !renews);
         }
         false
     }

@@ -1,13 +1,11 @@
 //! One device's link: its delay and loss, and the faults that are on it.
 
-use std::num::NonZeroU16;
-
 use fastrand::Rng;
 use nordlicht_scenario::{Fleet, Link};
 use nordlicht_wire::Interval;
 
 use super::Mailbox;
-use crate::wheel::{ShortTick, TICK_US, Tick, tick_after};
+use crate::wheel::{TICK_US, Tick, tick_after};
 
 /// The faults on one device, as bits.
 pub mod fault {
@@ -27,62 +25,6 @@ pub const NO_CONCENTRATOR: u16 = u16::MAX;
 const NO_SERVER: u16 = u16::MAX;
 
 const UNHEARD: u8 = u8::MAX;
-/// Enough for the time between two visits to a device.
-const TICK_BITS: u32 = 9;
-
-/// Commands that only renew the last, and wait like the acks in a mailbox. There is room for a refinement and its repeat.
-#[derive(Default)]
-pub struct Renewals {
-    /// The low bits of its id, and its arrival.
-    first: Option<(NonZeroU16, ShortTick)>,
-    /// The same, less those of the first. The arrival has the low [`TICK_BITS`].
-    second: Option<NonZeroU16>,
-}
-
-impl Renewals {
-    /// False if it has no room for this one.
-    #[inline(always)]
-    pub fn put(&mut self, id: NonZeroU16, arrives: Tick) -> bool {
-        let Some((first_id, first_arrives)) = self.first else {
-            self.first = Some((id, ShortTick::of(arrives)));
-            return true;
-        };
-        let beyond = || {
-            let ids = id.get().checked_sub(first_id.get())?.checked_mul(1 << TICK_BITS)?;
-            let ticks =
-                Some(arrives - first_arrives.passed(arrives)?).filter(|ticks| ticks >> TICK_BITS == 0)?;
-            Some(NonZeroU16::new(ids)? | ticks as u16)
-        };
-        self.second.is_none() && {
-            self.second = beyond();
-            self.second.is_some()
-        }
-    }
-
-    /// Whether the first has, if there is one.
-    #[inline(always)]
-    pub fn has_arrived(&self, now: Tick) -> Option<bool> {
-        self.first.map(|(_, arrives)| arrives.passed(now).is_some())
-    }
-
-    /// The first with the tick of its arrival, if that has come.
-    #[inline(always)]
-    pub fn take(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
-        if self.has_arrived(now)? { self.pop(now) } else { None }
-    }
-
-    /// The same, whether or not it has arrived.
-    #[inline(always)]
-    pub fn pop(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
-        let (id, arrives) = self.first.map(|(id, arrives)| (id, arrives.near(now)))?;
-        let whole = |second: NonZeroU16| {
-            let (ids, ticks) = (second.get() >> TICK_BITS, second.get() % (1 << TICK_BITS));
-            (id.saturating_add(ids), ShortTick::of(arrives + Tick::from(ticks)))
-        };
-        self.first = self.second.take().map(whole);
-        Some((arrives, id))
-    }
-}
 
 /// Kept apart from the device itself and small, since a gateway's acks and a fan-out sweep over thousands at once.
 #[repr(align(32))]
@@ -91,9 +33,8 @@ pub struct Line {
     pub last_up: u32,
     pub last_down: u32,
     pub mailbox: Mailbox,
-    pub renewals: Renewals,
-    /// Whether the device has got, or is about to get, what its concentrator's last command says.
-    pub is_current: bool,
+    /// Its device's, which says whether a command makes that a voter.
+    pub rank: u8,
     /// Readings without a verdict, plus one while the device is on and has no seat.
     pub held: u16,
     pub concentrator: u16,
@@ -120,8 +61,7 @@ impl Line {
         Self {
             last_up: now,
             last_down: now,
-            renewals: Renewals::default(),
-            is_current: false,
+            rank: u8::MAX,
             held: 0,
             concentrator,
             gateway: NO_SERVER,
@@ -187,6 +127,12 @@ impl Trips {
         self.least[link as usize].into()
     }
 
+    /// Whether each frame arrives at most once, and none overtakes another.
+    #[inline(always)]
+    pub fn is_orderly(&self) -> bool {
+        self.duplicate | self.reorder == 0
+    }
+
     /// The delay of one trip, or `None` if the frame is lost.
     #[inline(always)]
     pub fn delay_us(&mut self, link: Link) -> Option<u64> {
@@ -205,7 +151,7 @@ impl Trips {
         sent_us: u64,
         mut arrive: impl FnMut(Tick),
     ) -> Option<u64> {
-        if self.duplicate | self.reorder == 0 {
+        if self.is_orderly() {
             let (tick, arrives_us) = self.queue(link, last, sent_us)?;
             arrive(tick);
             return Some(arrives_us);
@@ -266,18 +212,6 @@ mod tests {
             let expected = link.loss() * 1e5;
             assert!((1e5 - all.len() as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{link:?}");
         }
-    }
-
-    #[test]
-    fn two_renewals_wait_in_their_order() {
-        let (mut renewals, id, at) = (Renewals::default(), |id| NonZeroU16::new(id).unwrap(), (1 << 16) - 5);
-        assert!(renewals.put(id(7), at));
-        for (unfit, arrives) in [(7, at + 1), (9, at - 1), (9, at + 512), (135, at)] {
-            assert!(!renewals.put(id(unfit), arrives));
-        }
-        assert!(renewals.put(id(9), at + 380) && !renewals.put(id(10), at + 90));
-        let taken = [at - 1, at, at + 79, at + 400, at + 400].map(|now| renewals.take(now));
-        assert_eq!(taken, [None, Some((at, id(7))), None, Some((at + 380, id(9))), None]);
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod naps;
 mod offered;
 mod ports;
 mod replays;
+mod stamps;
 mod up;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
+pub use self::stamps::Stamps;
 pub use self::up::{Unsent, Uplinks};
 use crate::protocol::ConcentratorFault;
 use crate::wheel::Tick;
@@ -126,6 +128,7 @@ impl Exchange {
 pub struct Network {
     pub lines: Vec<Line>,
     pub letters: Letters,
+    pub stamps: Stamps,
     pub naps: Naps,
     pub trips: Trips,
     pub up: Uplinks,
@@ -158,6 +161,7 @@ impl Network {
             neighbours.extend(feeders.iter().flat_map(|feeder| feeder.split(size.max(1))));
         }
         let ports = Ports::open(relays, concentrators.len(), devices, neighbours.len())?;
+        let stamps = Stamps::new(now_us, concentrators.len());
         let exchange = Exchange {
             due_us: vec![u64::MAX; concentrators.len()],
             sweep_us: vec![u64::MAX; concentrators.len()],
@@ -169,7 +173,16 @@ impl Network {
             offered: Offered::default(),
         };
         let (letters, naps) = (Letters::with_room(devices), Naps::new(lines.len()));
-        Ok(Self { lines, letters, naps, trips, up: Uplinks::new(now_us, devices as usize), exchange, ports })
+        Ok(Self {
+            lines,
+            letters,
+            stamps,
+            naps,
+            trips,
+            up: Uplinks::new(now_us, devices as usize),
+            exchange,
+            ports,
+        })
     }
 
     pub fn homes_behind(&self, concentrator: u16) -> Range<u32> {
@@ -191,7 +204,7 @@ impl Network {
         }
     }
 
-    /// Has every concentrator's next command applied on the real clock, even if it changes nothing.
+    /// Has every concentrator's next command count in the lag, even if it changes nothing.
     pub fn expect_change(&mut self) {
         self.exchange.concentrators.iter_mut().for_each(|concentrator| concentrator.gist = None);
     }
@@ -205,7 +218,7 @@ impl Network {
     pub fn power_off(&mut self, home: u32) {
         let line = &mut self.lines[home as usize];
         self.letters.empty(&mut line.mailbox);
-        (line.renewals, line.is_current) = Default::default();
+        self.stamps.take_all(line.concentrator, home, |_, _| {});
         self.naps.end(home);
         self.up.replays.forget(home);
     }

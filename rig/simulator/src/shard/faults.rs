@@ -163,7 +163,7 @@ impl Shard {
             home.catch_up(world, known, index, now_us);
         });
         for &home in struck.iter().filter(|_| !spares_naps(effect)) {
-            down.single_out(now_us, home, &mut world.network.lines[home as usize]);
+            world.network.single_out_commands(home, down);
         }
     }
 

@@ -78,7 +78,7 @@ impl Shard {
 
     /// What is done once a tick.
     fn tick(&mut self, now_us: u64, elapsed_us: u64, zones: &mut Vec<Truth>) {
-        let Self { homes, world, .. } = self;
+        let Self { homes, world, down, .. } = self;
         let follows_grid = world.grid.has_island || world.recorder.is_some();
         while follows_grid && let Some(at_us) = world.grid.take_ms(now_us, zones) {
             world.recorder.iter_mut().for_each(|recorder| recorder.frequency(at_us, zones));
@@ -89,6 +89,9 @@ impl Shard {
         let caught_up = 1.0 - (-(elapsed_us as f64) / f64::from(LAG_US[Class::Battery as usize])).exp();
         for batteries in &mut world.status.batteries {
             batteries.response_w += caught_up * (batteries.target_w - batteries.response_w);
+        }
+        for home in Vec::from_iter(world.recorder.iter().flat_map(|recorder| recorder.owed_again(now_us))) {
+            homes[home as usize].catch_up_on_orders(world, &mut down.known.reader(), home, now_us);
         }
         let offered = std::mem::take(&mut world.network.exchange.offered);
         if let Some(recorder) = &mut world.recorder {
@@ -110,7 +113,11 @@ impl Shard {
     }
 
     fn finish(mut self, now_us: u64) -> anyhow::Result<String> {
-        (0..).zip(&mut self.homes).for_each(|(index, home)| home.finish(&mut self.world, index, now_us));
+        let known = &mut self.down.known.reader();
+        for (index, home) in (0..).zip(&mut self.homes) {
+            home.read_commands(&mut self.world, known, index, now_us);
+            home.finish(&mut self.world, index, now_us);
+        }
         if let Some((recorder, record)) = self.world.recorder.zip(self.plan.record.as_ref()) {
             recorder.finish(now_us, record)?;
         }

@@ -55,7 +55,7 @@ fn huge<T>(capacity: usize) -> Vec<T> {
 impl Shard {
     pub fn new(
         plan: Arc<Plan>,
-        (number, thread): (usize, usize),
+        number: usize,
         pieces: &[Piece],
         boot: u32,
         verifier: Arc<Verifier>,
@@ -151,7 +151,7 @@ impl Shard {
 
         let now_us = true_monotonic_us();
         let boots = Wheel::new(now_us);
-        let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
+        let (down, faults) = (Downlinks::new(now_us, count), Faults::default());
         let (waking, reserve) = (Vec::new(), reserve(scenario, pieces));
         Ok(Self {
             plan,

@@ -7,7 +7,6 @@ use crate::grid::law;
 use crate::home::{COMMAND_BYTES, Footprint, Home, World, end_naps, hear_alarms};
 use crate::network::{Downlinks, fault};
 use crate::status::{Edge, Work};
-use crate::wheel::TICK_US;
 
 /// How much of each kind of work one turn does. Each takes a few hundred microseconds at most.
 const SAMPLES: usize = 1024;
@@ -25,10 +24,6 @@ const BATCH: usize = 32;
 const MOST_HELD_IN_CALM: u16 = 5;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
-/// An edge's burst of commands takes every core, and a device must catch up before it gets one. So from this long before
-/// a step until this long after, idle time goes to the renewals that wait, and to the samples.
-const EARLY_RENEWALS_US: (u64, u64) = (150_000, 25_000);
-const EARLY_SAMPLES_US: (u64, u64) = (20_000, 40_000);
 
 #[inline(always)]
 fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
@@ -150,7 +145,7 @@ impl Shard {
         let now_us = true_monotonic_us();
         self.take_steps(now_us);
         self.world.network.release(now_us, &mut self.down);
-        busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
+        busy |= self.world.network.fan_out(now_us, FAN_OUT, self.world.grid.has_island, &mut self.down);
         let commanding = turn(COMMANDS, |now_us, most| {
             self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
         });
@@ -175,7 +170,7 @@ impl Shard {
         if !busy && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
             busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
         }
-        busy || self.replay_commands() | self.flood() || self.prepare_for_step()
+        busy || self.replay_commands() | self.flood()
     }
 
     #[inline(never)]
@@ -204,32 +199,22 @@ impl Shard {
         Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
     }
 
-    /// Takes one turn at what waits for later visits, if a step is near. Says whether any may be left.
-    fn prepare_for_step(&mut self) -> bool {
-        let (Self { homes, world, down, napping, .. }, now_us) = (self, true_monotonic_us());
-        let (footprint, is_left) = if world.grid.steps_within(now_us, EARLY_RENEWALS_US)
-            && world.network.list_renewed(now_us, napping)
-        {
-            (Footprint::Command, true)
-        } else if world.grid.steps_within(now_us, EARLY_SAMPLES_US) {
-            world.network.list_napping(now_us, napping);
-            napping.truncate(SAMPLES);
-            (Footprint::Quiet, napping.len() == SAMPLES)
-        } else {
-            return false;
-        };
-        let known = &mut down.known.reader();
-        visit(homes, world, napping, (|&home| home, footprint), |home, world, &index, _| {
-            home.catch_up_on_orders(world, known, index, now_us);
+    /// Stamps the ticks whose commands on the real clock have all been delivered, so that none overtakes another.
+    fn stamp(&mut self, now_us: u64) {
+        let (World { network, status, recorder, .. }, commands) = (&mut self.world, &mut self.down.commands);
+        network.stamps.stamp(commands.done_through(now_us), now_us, |late_us, count| {
+            status.lag.add(Work::Commands, late_us, count);
+            recorder.iter_mut().for_each(|recorder| recorder.lag(late_us, count as u64));
         });
-        is_left
     }
 
     #[inline(never)]
     fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        self.take_steps(now_us);
+        self.stamp(now_us);
         let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
-        let (arrived_us, renewals) = (now_us - late_us, &mut known.reader());
+        let stamped = &mut known.reader();
         let mut parsed = (due[0].1, known.get(due[0].1));
         visit(
             homes,
@@ -242,14 +227,13 @@ impl Shard {
                     parsed = (entry.1, known.get(entry.1));
                 }
                 let Some(command) = &parsed.1 else { return };
-                home.catch_up_on_orders(world, renewals, entry.0, arrived_us - TICK_US);
+                home.catch_up_on_orders(world, stamped, entry.0, now_us);
                 if faults.let_pass(world, entry) {
                     home.hear_command(world, entry.0, now_us, command);
                 }
             },
         );
-        // Their ticks were rounded up by one, at most.
-        Some(world.late(Work::Commands, late_us + TICK_US, due.len()))
+        Some(world.late(Work::Commands, late_us, due.len()))
     }
 
     fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
