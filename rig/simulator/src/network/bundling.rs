@@ -7,7 +7,7 @@ use nordlicht_core::Mono;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
-use super::inflow::{Buffer, Lane};
+use super::inflow::{Buffers, Lane};
 use super::ports::Ports;
 use super::{Frame, Network, Offered, fault};
 use crate::wheel::{TICK_US, Tick, tick_after};
@@ -49,7 +49,7 @@ impl Outlet<'_> {
 /// What every sweep uses in the place of its concentrator's own, since these are in the cache.
 #[derive(Default)]
 pub struct Scratch {
-    buffer: Buffer,
+    buffers: Buffers,
     bundler: Bundler,
 }
 
@@ -139,7 +139,7 @@ impl Network {
         let index = self.exchange.sweep_us.iter().position(|&it| it == due_us)?;
         let concentrator = &mut self.exchange.concentrators[index];
         self.exchange.sweep_us[index] = u64::MAX;
-        concentrator.inflow.trade_memory(&mut self.up.scratch.buffer);
+        concentrator.inflow.trade_memory(&mut self.up.scratch.buffers);
         napping.clear();
         let next_nap = self.naps.list_over(concentrator.directory.homes.clone(), now_us / TICK_US, napping);
         Some(Sweep { concentrator: index as u16, now_us, late_us, next_nap })
@@ -152,7 +152,8 @@ impl Network {
     ) -> (u64, usize) {
         let Self { exchange, ports, up, .. } = self;
         let Concentrator { inflow, directory, .. } = &mut exchange.concentrators[usize::from(index)];
-        let (Scratch { buffer, bundler }, offered, mut count) = (&mut up.scratch, &mut exchange.offered, 0);
+        let (Scratch { buffers, bundler }, offered, mut count) = (&mut up.scratch, &mut exchange.offered, 0);
+        let mut put_off = 0;
         let is_due = |lane: &&mut Lane| lane.first().is_some_and(|first| leaves_us(first) <= now_us);
         for lane in inflow.lanes.iter_mut().filter(is_due) {
             let server = up.servers[usize::from(lane.server)];
@@ -160,20 +161,20 @@ impl Network {
                 offered.datagrams += 1;
                 ports.send_as_concentrator(index, to, datagram);
             };
-            lane.take(now_us / TICK_US, |run, bytes| {
-                let (len, copies) = (usize::from(run[0].len), run[0].copies);
-                for (frame, bytes) in run.iter().zip(bytes.chunks_exact(len)) {
-                    // All frames for gateways name their seat as a reading does.
-                    directory.learn(directory.homes.start + u32::from(frame.link), Kind::Reading, bytes);
-                }
+            put_off = lane.put_off().max(put_off);
+            // All frames for gateways name their seat as a reading does.
+            let heard = |link, frame: &[u8]| {
+                directory.learn(directory.homes.start + u32::from(link), Kind::Reading, frame)
+            };
+            lane.take(now_us / TICK_US, buffers, heard, |bytes, len, copies| {
                 (0..copies).for_each(|_| bundler.push_all(Mono(0), server, bytes, len, &mut send));
-                count += run.len();
-                offered.frames += run.len() as u64 * u64::from(copies);
+                count += bytes.len() / len;
+                offered.frames += (bytes.len() / len) as u64 * u64::from(copies);
             });
             bundler.flush(Mono(now_us), send);
         }
-        inflow.trade_memory(buffer);
-        let put_off = inflow.end_sweep(now_us / TICK_US);
+        inflow.trade_memory(buffers);
+        inflow.end_sweep(now_us / TICK_US);
         let firsts = inflow.lanes.iter().filter_map(Lane::first).chain(next_nap);
         let sweep_us = &mut exchange.sweep_us[usize::from(index)];
         *sweep_us = firsts.map(leaves_us).fold(*sweep_us, u64::min);

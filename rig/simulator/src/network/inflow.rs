@@ -3,24 +3,39 @@
 //! Nobody sees them before their bundle leaves. So they are handed to the bundler only then, and the readings among
 //! them are sealed, all at once. That costs a fraction of doing so for each as it arrives.
 
+use std::hint::select_unpredictable;
+
 use nordlicht_wire::{Key, Reading};
 
 use crate::wheel::Tick;
 
-/// Between two sweeps. Further frames travel on the wheel.
+/// For one gateway. Further frames travel on the wheel.
 const MAX_QUEUED: usize = 1 << 16;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Queued {
+type Bytes = [u8; Reading::LEN];
+
+/// A reading, or a headroom report, which is as long and must keep its place among them.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Short {
+    bytes: Bytes,
+    /// Which of the concentrator's links it is on.
+    link: u16,
     /// The low bits of the tick at which it has crossed.
     arrives: u32,
-    /// Which of the concentrator's links it is on.
-    pub link: u16,
-    pub len: u16,
+    /// If not, it is a reading in the clear, to be sealed with `key`.
+    is_sealed: bool,
+    key: Key,
+}
+
+/// Any other frame.
+#[derive(Clone, Copy)]
+struct Other {
+    arrives: Tick,
+    link: u16,
+    len: u16,
     /// How many times it is sent, back to back.
-    pub copies: u8,
-    /// It is a reading in the clear, with its device's key in the place of its tag.
-    is_draft: bool,
+    copies: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -29,142 +44,201 @@ pub enum Sent<'a> {
     Sealed(&'a [u8]),
 }
 
-/// Frames end to end, in the order of sending.
+/// What every sweep uses, and so finds in the cache.
 #[derive(Default)]
-pub struct Buffer {
-    bytes: Vec<u8>,
-    frames: Vec<Queued>,
+pub struct Buffers {
+    shorts: Vec<Short>,
+    /// These two never shrink. A sweep fills their start with the short frames that have arrived.
+    arrived: Vec<Bytes>,
+    keys: Vec<Key>,
+    /// Those of them that were sealed already, with their places.
+    sealed: Vec<(usize, Bytes)>,
 }
 
-/// The frames for one gateway.
+/// The frames for one gateway, in the order of sending.
 pub struct Lane {
     pub server: u16,
-    /// The earliest arrival among them.
+    /// The earliest arrival among them, or [`Tick::MAX`].
     first: Tick,
-    buffer: Buffer,
+    /// When its last bundle left.
+    swept: Tick,
+    shorts: Vec<Short>,
+    others: Vec<Other>,
+    /// Those of `others`, end to end.
+    bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 pub struct Inflow {
     /// The first is the one that has been in use the longest.
     pub lanes: Vec<Lane>,
-    /// When bundles last left. A frame that would have been among them, had it been sent on time, arrives then.
+    /// When bundles last left.
     pub swept: Tick,
-    /// The most by which that has put off an arrival since.
-    put_off: Tick,
-    pushed: usize,
+    is_full: bool,
 }
 
 impl Inflow {
     #[inline(always)]
     pub fn has_room(&self) -> bool {
-        self.pushed < MAX_QUEUED
+        !self.is_full
     }
 
-    /// Returns when it arrives.
+    /// Returns the lane's [`Lane::first`].
     #[inline(always)]
     pub fn push(&mut self, tick: Tick, (link, server): (u16, u16), sent: Sent, copies: u8) -> Tick {
-        self.put_off = self.put_off.max(self.swept.saturating_sub(tick));
-        self.pushed += 1;
-        let tick = tick.max(self.swept);
+        let lane = self.lane(server);
+        match sent {
+            Sent::Reading(reading, key) => {
+                (0..copies).for_each(|_| lane.push_reading(tick, link, reading, key))
+            }
+            Sent::Sealed(bytes) => lane.push_sealed(tick, link, bytes, copies),
+        }
+        lane.first.max(lane.swept)
+    }
+
+    /// For a few frames, after a look at [`Self::has_room`].
+    #[inline(always)]
+    pub fn lane(&mut self, server: u16) -> &mut Lane {
         let place =
             self.lanes.iter().position(|lane| lane.server == server).unwrap_or_else(|| self.open(server));
-        let Lane { first, buffer: Buffer { bytes, frames }, .. } = &mut self.lanes[place];
-        let start = bytes.len();
-        match sent {
-            Sent::Sealed(frame) => bytes.extend_from_slice(frame),
-            Sent::Reading(reading, key) => {
-                bytes.extend_from_slice(&[0; Reading::LEN]);
-                let frame = bytes.last_chunk_mut().expect("it has just been added");
-                reading.draft_into(frame);
-                *frame.last_chunk_mut().expect("a tag is as long as a key") = key.0;
-            }
-        }
-        let (len, is_draft) = ((bytes.len() - start) as u16, matches!(sent, Sent::Reading(..)));
-        frames.push(Queued { arrives: tick as u32, link, len, copies, is_draft });
-        *first = tick.min(*first);
-        tick
+        let lane = &mut self.lanes[place];
+        self.is_full |= lane.shorts.len() + lane.others.len() >= MAX_QUEUED;
+        lane
     }
 
     #[cold]
     fn open(&mut self, server: u16) -> usize {
-        self.lanes.push(Lane { server, first: Tick::MAX, buffer: Buffer::default() });
+        let (shorts, others, bytes) = Default::default();
+        self.lanes.push(Lane { server, first: Tick::MAX, swept: self.swept, shorts, others, bytes });
         self.lanes.len() - 1
     }
 
-    /// Moves the first lane's frames into the memory of `other`, which gets the lane's. A sweep thereby fills a buffer
-    /// that is in the cache, and a second call gives that back.
-    pub fn trade_memory(&mut self, other: &mut Buffer) {
-        let Some(Lane { buffer, .. }) = self.lanes.first_mut() else { return };
-        other.bytes.clone_from(&buffer.bytes);
-        other.frames.clone_from(&buffer.frames);
-        std::mem::swap(buffer, other);
+    /// Moves the first lane's short frames into the memory of `buffers`, which get the lane's. A sweep thereby fills
+    /// memory that is in the cache, and a second call gives that back.
+    pub fn trade_memory(&mut self, buffers: &mut Buffers) {
+        let Some(Lane { shorts, .. }) = self.lanes.first_mut() else { return };
+        buffers.shorts.clone_from(shorts);
+        std::mem::swap(shorts, &mut buffers.shorts);
     }
 
-    /// Returns the most by which an arrival was put off, and forgets the gateways that devices no longer send to.
-    pub fn end_sweep(&mut self, now: Tick) -> Tick {
+    /// Forgets the gateways that devices no longer send to.
+    pub fn end_sweep(&mut self, now: Tick) {
         if self.lanes.len() > 1 {
             self.lanes.retain(|lane| lane.first().is_some());
         }
-        (self.swept, self.pushed) = (now, 0);
-        std::mem::take(&mut self.put_off)
+        (self.swept, self.is_full) = (now, false);
     }
 }
 
 impl Lane {
+    #[inline(always)]
+    pub fn push_reading(&mut self, tick: Tick, link: u16, reading: &Reading, key: &Key) {
+        let draft = Short { bytes: [0; _], link, arrives: tick as u32, is_sealed: false, key: *key };
+        self.shorts.push(draft);
+        reading.draft_into(&mut self.shorts.last_mut().expect("it has just been added").bytes);
+        self.first = self.first.min(tick);
+    }
+
+    fn push_sealed(&mut self, tick: Tick, link: u16, frame: &[u8], copies: u8) {
+        if let Some(&bytes) = frame.as_array() {
+            let short = Short { bytes, link, arrives: tick as u32, is_sealed: true, key: Key([0; _]) };
+            self.shorts.extend(std::iter::repeat_n(short, copies.into()));
+        } else {
+            self.others.push(Other { arrives: tick, link, len: frame.len() as u16, copies });
+            self.bytes.extend_from_slice(frame);
+        }
+        self.first = self.first.min(tick);
+    }
+
+    /// When the frame arrives that opens its next bundle. One that would have been in the last bundle, had it been sent
+    /// on time, arrives as that leaves.
     #[inline]
     pub fn first(&self) -> Option<Tick> {
-        (!self.buffer.frames.is_empty()).then_some(self.first)
+        (self.first != Tick::MAX).then_some(self.first.max(self.swept))
+    }
+
+    /// By how much that has put the arrival off.
+    pub fn put_off(&self) -> Tick {
+        self.swept.saturating_sub(self.first)
+    }
+
+    /// Gives up the frames that have arrived by `now`. `heard` is shown each header with its link, some a sweep early.
+    /// `arrived` gets the frames sealed, in runs of one length, with that length and the number of copies.
+    #[inline(always)]
+    pub fn take(
+        &mut self,
+        now: Tick,
+        buffers: &mut Buffers,
+        mut heard: impl FnMut(u16, &[u8]),
+        mut arrived: impl FnMut(&[u8], usize, u8),
+    ) {
+        (self.first, self.swept) = (Tick::MAX, now);
+        arrived(self.take_shorts(now, buffers, &mut heard).as_flattened(), Reading::LEN, 1);
+        let (mut start, mut kept_bytes) = (0, 0);
+        self.others.retain(|&Other { arrives, link, len, copies }| {
+            let place = start..start + usize::from(len);
+            start = place.end;
+            if arrives <= now {
+                heard(link, &self.bytes[place.clone()]);
+                arrived(&self.bytes[place], len.into(), copies);
+            } else {
+                self.bytes.copy_within(place, kept_bytes);
+                (kept_bytes, self.first) = (kept_bytes + usize::from(len), self.first.min(arrives));
+            }
+            arrives > now
+        });
+        self.bytes.truncate(kept_bytes);
     }
 
     #[inline(always)]
-    fn arrival(first: Tick, frame: &Queued) -> Tick {
-        first + Tick::from(frame.arrives.wrapping_sub(first as u32))
-    }
-
-    /// Gives up the frames that have arrived by `now`, sealed, in runs that are alike in length and copies.
-    #[inline]
-    pub fn take(&mut self, now: Tick, mut arrived: impl FnMut(&[Queued], &[u8])) {
-        let (Buffer { bytes, frames }, first) =
-            (&mut self.buffer, std::mem::replace(&mut self.first, Tick::MAX));
-        let (mut next, mut start, mut kept, mut kept_bytes) = (0, 0, 0, 0);
-        while let Some(&one) = frames.get(next) {
-            let len = usize::from(one.len);
-            let joins = |it: &&Queued| {
-                Self::arrival(first, it) <= now && (it.len, it.copies) == (one.len, one.copies)
-            };
-            let count = frames[next..].iter().take_while(joins).count();
-            if count == 0 {
-                self.first = self.first.min(Self::arrival(first, &one));
-                bytes.copy_within(start..start + len, kept_bytes);
-                (frames[kept], kept, kept_bytes) = (one, kept + 1, kept_bytes + len);
-            } else {
-                let (run, bytes) = (&frames[next..next + count], &mut bytes[start..start + count * len]);
-                run.iter().zip(bytes.chunks_exact_mut(len)).for_each(|(frame, bytes)| seal(frame, bytes));
-                arrived(run, bytes);
+    fn take_shorts<'a>(
+        &mut self,
+        now: Tick,
+        Buffers { arrived, keys, sealed, .. }: &'a mut Buffers,
+        mut heard: impl FnMut(u16, &[u8]),
+    ) -> &'a [Bytes] {
+        let shorts = &mut self.shorts[..];
+        if arrived.len() < shorts.len() {
+            arrived.resize(shorts.len(), [0; _]);
+            keys.resize(shorts.len(), Key([0; _]));
+        }
+        let (mut count, mut least_wait) = (0, u32::MAX);
+        // Whether a frame has arrived is a toss-up, so each is copied to both places.
+        for place in 0..shorts.len() {
+            let short = shorts[place];
+            let wait = short.arrives.wrapping_sub(now as u32);
+            let has_arrived = wait.cast_signed() <= 0;
+            (arrived[count], keys[count], shorts[place - count]) = (short.bytes, short.key, short);
+            heard(short.link, &short.bytes);
+            if short.is_sealed && has_arrived {
+                sealed.push((count, short.bytes));
             }
-            (next, start) = (next + count.max(1), start + count.max(1) * len);
+            least_wait = least_wait.min(select_unpredictable(has_arrived, u32::MAX, wait));
+            count += usize::from(has_arrived);
         }
-        frames.truncate(kept);
-        bytes.truncate(kept_bytes);
+        self.shorts.truncate(self.shorts.len() - count);
+        if !self.shorts.is_empty() {
+            self.first = now + Tick::from(least_wait);
+        }
+        nordlicht_cipher::seal_all(&mut arrived[..count], &keys[..count]);
+        sealed.drain(..).for_each(|(place, bytes)| arrived[place] = bytes);
+        &arrived[..count]
     }
 
-    /// Gives up every frame, sealed, with the tick of its arrival.
-    pub fn drain(mut self, mut each: impl FnMut(Tick, &Queued, &[u8])) {
-        let mut rest = &mut self.buffer.bytes[..];
-        for frame in &self.buffer.frames {
-            let bytes = rest.split_off_mut(..frame.len.into()).expect("every frame has its bytes");
-            seal(frame, bytes);
-            each(Self::arrival(self.first, frame), frame, bytes);
+    /// Gives up every frame, sealed, with the tick of its arrival, its link and the number of its copies.
+    pub fn drain(self, mut each: impl FnMut(Tick, (u16, u8), &[u8])) {
+        for Short { mut bytes, link, arrives, is_sealed, key } in self.shorts {
+            if !is_sealed {
+                Reading::seal_draft(&mut bytes, &key);
+            }
+            let tick = self.first + Tick::from(arrives.wrapping_sub(self.first as u32));
+            each(tick.max(self.swept), (link, 1), &bytes);
         }
-    }
-}
-
-#[inline(always)]
-fn seal(frame: &Queued, bytes: &mut [u8]) {
-    if let Some(draft) = bytes.as_mut_array::<{ Reading::LEN }>().filter(|_| frame.is_draft) {
-        let key = Key(*draft.last_chunk().expect("a tag is as long as a key"));
-        Reading::seal_draft(draft, &key);
+        let mut rest = &self.bytes[..];
+        for Other { arrives, link, len, copies } in self.others {
+            let bytes = rest.split_off(..len.into()).expect("every frame has its bytes");
+            each(arrives.max(self.swept), (link, copies), bytes);
+        }
     }
 }
 
@@ -176,28 +250,49 @@ mod tests {
 
     #[test]
     fn frames_come_out_sealed_in_order_and_never_early() {
-        let (mut inflow, start, key) = (Inflow::default(), u64::from(u32::MAX) - 10, Key([5; 16]));
+        let (mut inflow, start, buffers) =
+            (Inflow::default(), u64::from(u32::MAX) - 10, &mut Buffers::default());
         let head = Reading::head_of(&std::array::from_fn(|index| 0xF0 - index as u8));
         let reading = Reading { head, values: Values::new(-7, 50_001, State(0x84)) };
-        let expected = |link: u16| if link % 3 == 1 { vec![9; 32] } else { reading.seal(&key).to_vec() };
-        for (link, after) in (0..).zip([20, 9, 70, 8, 21]) {
-            let sent = if link % 3 == 1 { Sent::Sealed(&[9; 32]) } else { Sent::Reading(&reading, &key) };
+        let key = |link: u16| Key([link as u8; 16]);
+        let frame = |link: u16| match link {
+            1 | 4 => vec![link as u8; 32],
+            5 | 7 => vec![link as u8; Reading::LEN],
+            _ => reading.seal(&key(link)).to_vec(),
+        };
+        for (link, after) in (0..).zip([20, 9, 70, 8, 21, 12, 10, 30]) {
+            let (bytes, key) = (frame(link), key(link));
+            let sent = if [1, 4, 5, 7].contains(&link) {
+                Sent::Sealed(&bytes)
+            } else {
+                Sent::Reading(&reading, &key)
+            };
             inflow.push(start + after, (link, 0), sent, 1);
         }
-        inflow.trade_memory(&mut Buffer::default());
+        inflow.trade_memory(buffers);
         let mut lane = inflow.lanes.remove(0);
         let mut take = |after| {
-            let mut links = Vec::new();
-            lane.take(start + after, |run, bytes| {
-                assert_eq!(bytes, run.iter().flat_map(|frame| expected(frame.link)).collect::<Vec<_>>());
-                links.extend(run.iter().map(|frame| frame.link));
-            });
-            (links, lane.first().map(|tick| tick - start))
+            let mut all = Vec::new();
+            lane.take(
+                start + after,
+                buffers,
+                |_, _| {},
+                |bytes, len, _| all.extend(bytes.chunks(len).map(Vec::from)),
+            );
+            (all, lane.first().map(|tick| tick - start))
         };
         assert_eq!(take(7), (vec![], Some(8)));
-        assert_eq!(take(20), (vec![0, 1, 3], Some(21)));
+        assert_eq!(take(20), ([0, 3, 5, 6, 1].map(frame).to_vec(), Some(21)));
         let mut rest = Vec::new();
         lane.drain(|tick, _, bytes| rest.push((tick - start, bytes.to_vec())));
-        assert_eq!(rest, [(70, expected(2)), (21, expected(4))]);
+        assert_eq!(rest, [(70, frame(2)), (30, frame(7)), (21, frame(4))]);
+    }
+
+    #[test]
+    fn a_frame_that_has_missed_its_bundle_opens_the_next_and_counts_as_late() {
+        let (mut inflow, buffers) = (Inflow::default(), &mut Buffers::default());
+        inflow.lane(0).take(100, buffers, |_, _| {}, |_, _, _| {});
+        assert_eq!(inflow.push(93, (0, 0), Sent::Sealed(&[1; 32]), 1), 100);
+        assert_eq!((inflow.lane(0).first(), inflow.lane(0).put_off()), (Some(100), 7));
     }
 }

@@ -235,9 +235,9 @@ impl Network {
         let first_home = concentrator.directory.homes.start;
         for lane in std::mem::take(&mut concentrator.inflow.lanes) {
             let server = lane.server;
-            lane.drain(|tick, queued, bytes| {
-                let home = first_home + u32::from(queued.link);
-                let (address, copies) = (self.lines[home as usize].address, queued.copies);
+            lane.drain(|tick, (link, copies), bytes| {
+                let home = first_home + u32::from(link);
+                let address = self.lines[home as usize].address;
                 let way = Frame {
                     server,
                     concentrator: index,
