@@ -11,6 +11,8 @@ use nordlicht_simulator::Threads;
 const FIRST: u8 = 0;
 const SECOND: u8 = 5;
 const LAST: u8 = 12;
+/// The simulator's share of crowded cores. A bundled device costs it a little more than all servers together.
+const SIMULATOR_EIGHTHS: usize = 5;
 
 /// Where one process runs. The default is wherever its parent does.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -56,11 +58,22 @@ pub struct Machine {
     pub all: Vec<usize>,
     pub reserved: Vec<Reserved>,
     /// For the simulator, the drill itself, and the nodes that have none of their own.
-    pub shared: Vec<usize>,
-    /// Whether an edge keeps every shared core busy, so that their processes must be ranked.
-    crowded: bool,
-    /// Whether direct devices are most of the work.
-    is_direct: bool,
+    shared: Vec<usize>,
+    /// How many cores' worth of time its processes may have together.
+    usable: usize,
+    crowding: Crowding,
+}
+
+/// How processes get along on the shared cores.
+#[derive(Clone, Copy, PartialEq)]
+enum Crowding {
+    /// There is room for all.
+    None,
+    /// The simulator has the last so many. On a core that it shared as an equal, it would wait for milliseconds at a time.
+    /// It can't take the others, so it never starves the gateways, whose missing acks would double its own work.
+    Divided(usize),
+    /// Direct devices are most of the work, and a swing has their relays and the simulator fill every core in turn.
+    Ranked,
 }
 
 impl Machine {
@@ -83,33 +96,51 @@ impl Machine {
             nodes: members(group),
             cores: shared.drain(..group.cores).collect(),
         };
-        let reserved = groups.into_iter().map(reserve).collect();
-        let crowded = threads.all >= shared.len().min(super::cores());
-        Ok(Self { crowded, is_direct: 2 * threads.direct > threads.all, all, reserved, shared })
+        let reserved: Vec<_> = groups.into_iter().map(reserve).collect();
+        let usable = super::cores();
+        let has_servers = nodes.len() > reserved.iter().map(|group| group.nodes.len()).sum();
+        let crowding = if threads.all < shared.len().min(usable) || !has_servers {
+            Crowding::None
+        } else if 2 * threads.direct > threads.all || shared.len() == 1 {
+            Crowding::Ranked
+        } else {
+            Crowding::Divided((SIMULATOR_EIGHTHS * shared.len() + 4) / 8)
+        };
+        Ok(Self { usable, crowding, all, reserved, shared })
     }
 
-    /// On crowded cores the control path, which would have machines of its own, goes first. So do gateways: a
-    /// device that lacks acks costs the simulator twice as much, so a simulator that starved them would never recover.
-    ///
-    /// But the relays of direct devices fill every core that they get for as long as a swing lasts, so they go last.
+    /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait, and may use
+    /// what the simulator leaves of its cores. But the relays of direct devices fill every core that they get for as long as
+    /// a swing lasts, so they go last.
     pub fn place(&self, node: NodeId) -> Place {
-        match self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
-            Some(reserved) => Place { niceness: 0, cores: reserved.cores.clone() },
-            None => self.ranked(match (node.role, self.is_direct) {
-                (Role::Relay, true) => LAST,
-                (Role::Gateway, true) | (Role::Aggregator, _) => SECOND,
-                _ => FIRST,
-            }),
+        if let Some(reserved) = self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
+            return Place { niceness: 0, cores: reserved.cores.clone() };
         }
+        let (niceness, cores) = match (self.crowding, node.role) {
+            (Crowding::Divided(_), Role::Gateway | Role::Aggregator) | (Crowding::Ranked, Role::Relay) => {
+                (LAST, &self.shared[..])
+            }
+            (Crowding::Ranked, Role::Gateway | Role::Aggregator) => (SECOND, &self.shared[..]),
+            _ => (FIRST, self.for_drill()),
+        };
+        Place { niceness, cores: cores.to_vec() }
     }
 
     pub fn simulator(&self) -> Place {
-        self.ranked(SECOND)
+        let first = if let Crowding::Divided(own) = self.crowding { self.shared.len() - own } else { 0 };
+        let niceness = if self.crowding == Crowding::Ranked { SECOND } else { FIRST };
+        Place { niceness, cores: self.shared[first..].to_vec() }
     }
 
-    fn ranked(&self, niceness: u8) -> Place {
-        let cores = if self.reserved.is_empty() { Vec::new() } else { self.shared.clone() };
-        Place { niceness: if self.crowded { niceness } else { 0 }, cores }
+    /// The shared cores, less any that are the simulator's own.
+    pub fn for_drill(&self) -> &[usize] {
+        let Crowding::Divided(own) = self.crowding else { return &self.shared };
+        &self.shared[..self.shared.len() - own]
+    }
+
+    /// The most threads that the simulator should use.
+    pub fn simulator_threads(&self) -> usize {
+        self.simulator().cores.len().min(self.usable)
     }
 }
 
@@ -127,25 +158,27 @@ mod tests {
         )
     }
 
-    #[test]
-    fn relays_go_before_the_simulator_unless_the_fleet_is_direct() {
-        for (direct, relays_first) in [(10, true), (90, false)] {
-            let machine = Machine::share(vec![0, 1], &[], &[], Threads { all: 100, direct }).unwrap();
-            assert_eq!(
-                machine.place(Role::Relay.node(0)).niceness < machine.simulator().niceness,
-                relays_first
-            );
-        }
+    fn crowded(cores: usize, direct: usize, nodes: &[NodeId]) -> Machine {
+        Machine::share((0..cores).collect(), &[], nodes, Threads { all: 100, direct }).unwrap()
     }
 
     #[test]
-    fn the_simulator_never_goes_before_gateways_or_aggregators() {
-        for direct in [10, 90] {
-            let machine = Machine::share(vec![0, 1], &[], &[], Threads { all: 100, direct }).unwrap();
-            for role in [Role::Gateway, Role::Aggregator] {
-                assert!(machine.place(role.node(0)).niceness <= machine.simulator().niceness);
-            }
+    fn the_relays_of_a_direct_fleet_go_after_the_simulator() {
+        let relay = Role::Relay.node(0);
+        let machine = crowded(2, 90, &[relay]);
+        assert!(machine.place(relay).niceness > machine.simulator().niceness);
+    }
+
+    #[test]
+    fn a_crowded_simulator_goes_first_on_its_own_cores_and_leaves_gateways_the_others() {
+        let [relay, gateway] = [Role::Relay, Role::Gateway].map(|role| role.node(0));
+        for (cores, left) in [(2, 1), (8, 3), (32, 12)] {
+            let machine = crowded(cores, 10, &[relay, gateway]);
+            assert_eq!(machine.simulator(), Place { niceness: FIRST, cores: (left..cores).collect() });
+            assert_eq!(machine.place(relay), Place { niceness: FIRST, cores: (0..left).collect() });
+            assert_eq!(machine.place(gateway), Place { niceness: LAST, cores: (0..cores).collect() });
         }
+        assert_eq!(crowded(8, 10, &[]).simulator().cores.len(), 8, "this host has no server");
     }
 
     #[test]

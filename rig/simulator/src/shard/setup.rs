@@ -25,8 +25,8 @@ use crate::wheel::{Wheel, tick_after};
 const NORMAL_LOAD: f32 = 0.6;
 /// The fleet's first boot is spread out, to at most this many devices a second.
 const BOOTS_PER_S: u64 = 500_000;
-/// And to this many for each core of a machine, which the simulator may share with the servers that seat them.
-const CORE_BOOTS_PER_S: u64 = 12_500;
+/// And to this many for each of the simulator's cores, since the servers that seat them may have fewer.
+const CORE_BOOTS_PER_S: u64 = 20_000;
 /// The most that one thread takes.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
 /// At a plan's own pace, so many boot together. One by one, their hellos would be too far apart to share datagrams.

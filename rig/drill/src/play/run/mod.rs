@@ -73,7 +73,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         past::write(setup, history).inspect_err(|_| give_up(crew))?;
         ledger.say(&format!("wrote it in {:.1} s", (now() - since) as f64 / 1e6));
     }
-    machine::keep_to(&setup.machine.shared)?;
+    machine::keep_to(setup.machine.for_drill())?;
     let mut drill = Drill {
         setup,
         scenario: &setup.script.scenario,
@@ -214,6 +214,7 @@ impl Drill<'_> {
                     let plan = Plan {
                         index: self.setup.me as u16,
                         feeders: self.part.feeders.clone(),
+                        max_threads: self.setup.machine.simulator_threads(),
                         boots_per_s: self.part.boots_per_s,
                         record: Some(self.setup.folders.record.clone()),
                         ..simulator::plan(self.scenario, &self.setup.cluster, &self.part.host)
