@@ -21,6 +21,10 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             assert_eq!(nordlicht_wire::FeederRegion::parse(&told.frame()), Ok(told));
             continue;
         }
+        if kind == Kind::Notice {
+            assert!(Notice::parse(frame).into_iter().all(|notice| notice.frame() == frame));
+            continue;
+        }
         if let Ok(list) = KeyList::parse(frame) {
             assert!(list.verify(&SigningKey::from_bytes(&[7; 32]).verifying_key()).is_err());
         }

@@ -13,8 +13,6 @@ use nordlicht_wire::{Kind, MAX_DATAGRAM, Reading};
 const TRAIN: usize = 16;
 /// A feeder of 1,700 devices fills ten datagrams with readings in this time.
 pub const READING_LINGER: Duration = Duration::from_millis(36);
-/// Enough for neighbours that greet together to fill a datagram. A hello's wait skews its device's clock by half as much.
-const HELLO_LINGER: Duration = Duration::from_millis(4);
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
@@ -77,7 +75,7 @@ impl Bundle {
     }
 }
 
-/// Relays and gateways have different addresses, so hellos never share a bundle with readings.
+/// It takes all frames but those for [`crate::Hellos`].
 #[derive(Default)]
 pub struct Bundler {
     bundles: Vec<Bundle>,
@@ -121,13 +119,9 @@ impl Bundler {
                 bundle.send(&mut send);
             }
             if bundle.due == NEVER {
-                let is_hello = kind == Kind::Hello as u8;
-                bundle.due = now + if is_hello { HELLO_LINGER } else { READING_LINGER };
+                bundle.due = now + READING_LINGER;
             }
             frames = bundle.parts[part].fill(frames, len);
-        }
-        if kind == Kind::Hello as u8 && bundle.parts[part].room() < len {
-            bundle.send(&mut send);
         }
     }
 
@@ -164,7 +158,7 @@ impl Bundler {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Batch, Hello};
+    use nordlicht_wire::Batch;
 
     use super::*;
 
@@ -213,15 +207,6 @@ mod tests {
         }
         assert_eq!((sent.len(), sent[0]), (TRAIN, Reading::LEN));
         assert_eq!(bundler.next_due(), Some(Mono(5) + READING_LINGER));
-    }
-
-    #[test]
-    fn hellos_leave_as_soon_as_they_fill_a_datagram() {
-        let (mut bundler, mut sent, fit) = (Bundler::new(), Vec::new(), MAX_DATAGRAM / Hello::LEN);
-        for _ in 0..fit {
-            bundler.push(Mono(0), server(1), &[Kind::Hello as u8; Hello::LEN], |_, it| sent.push(it.len()));
-        }
-        assert_eq!(sent, [fit * Hello::LEN]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use nordlicht_wire::{CommandHead, DeviceId, Hello, Kind, Seat};
 use rustc_hash::FxHashMap;
 
 use crate::repeats::Newest;
-use crate::{FanOut, MAX_DEVICES, Regions};
+use crate::{FanOut, Hellos, MAX_DEVICES, Regions};
 
 /// A link gives way to another after this long: without a frame if there is no room for both, and without naming its
 /// seat if both claim that.
@@ -64,6 +64,7 @@ pub struct Directory {
     /// No link can have gone idle before this.
     full_until: Mono,
     pub fan_out: FanOut,
+    pub hellos: Hellos,
     pub regions: Regions,
 }
 

@@ -12,11 +12,11 @@ use anyhow::Context;
 use nordlicht_core::{Mono, lock};
 use nordlicht_device::Lane;
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{FeederRegion, Kind, frames, unwrap_envelope};
+use nordlicht_wire::{FeederRegion, Hello, Kind, frames, unwrap_envelope};
 
 use crate::directory::Directory;
 use crate::upstream::Upstream;
-use crate::{Barred, Bundler, FanOuts, MAX_DEVICES, Regions};
+use crate::{Barred, Bundler, FanOuts, Hellos, MAX_DEVICES, Regions};
 
 const SLOTS: usize = 64;
 /// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
@@ -97,15 +97,26 @@ impl Concentrator<'_> {
             (&self.gateways, Bundler::new(), SendBatch::default()),
             (&self.relays, Bundler::new(), SendBatch::default()),
         ];
-        let mut complained = Mono(0);
+        let (mut notices, mut complained) = (SendBatch::default(), Mono(0));
         loop {
             self.devices.recv(&mut arrived);
             let now = self.now();
             let mut directory = lock(&self.directory);
             for (from, datagram) in arrived.iter() {
-                let outcome =
-                    self.take_up(&mut directory, now, from, datagram, |server, kind, frame, is_repeat| {
-                        let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
+                let outcome = self.take_up(
+                    &mut directory,
+                    now,
+                    from,
+                    datagram,
+                    |hellos, server, kind, frame, is_repeat| {
+                        if Hellos::takes(kind) {
+                            let send = |to, bundle: &[u8]| self.greet(now, to, bundle, &mut uplinks[2].2);
+                            return hellos
+                                .push(now, server, frame, send)
+                                .iter()
+                                .for_each(|it| notices.push(from, it));
+                        }
+                        let is_for_relay = matches!(kind, Kind::Vote | Kind::FeederRegion);
                         let (upstream, bundler, batch) =
                             &mut uplinks[if is_repeat { 0 } else { 1 + usize::from(is_for_relay) }];
                         upstream.on_sending(now, frame);
@@ -113,14 +124,18 @@ impl Concentrator<'_> {
                             return batch.bundle(server, frame);
                         }
                         bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
-                    });
+                    },
+                );
                 outcome.unwrap_or_else(|cause| self.count(cause));
             }
+            directory.hellos.flush(now, |to, bundle| self.greet(now, to, bundle, &mut uplinks[2].2));
+            let hellos_due = directory.hellos.next_due();
             drop(directory);
             for (upstream, bundler, batch) in uplinks.iter_mut().rev() {
                 bundler.flush(now, |to, bundle| batch.push(to, bundle));
                 upstream.socket().send(batch);
             }
+            self.devices.send(&mut notices);
 
             let gateways = self.gateways.socket();
             gateways.recv(&mut arrived);
@@ -130,7 +145,7 @@ impl Concentrator<'_> {
                 complained = now;
                 self.complain();
             }
-            let due = uplinks.iter().filter_map(|(_, bundler, _)| bundler.next_due()).min();
+            let due = uplinks.iter().filter_map(|(_, bundler, _)| bundler.next_due()).chain(hellos_due).min();
             wait_readable(
                 &[self.devices.as_fd(), gateways.as_fd()],
                 due.map_or(IDLE, |due| due.since(self.now())),
@@ -162,6 +177,11 @@ impl Concentrator<'_> {
         }
     }
 
+    fn greet(&self, now: Mono, relay: SocketAddr, hellos: &[u8], batch: &mut SendBatch) {
+        hellos.chunks(Hello::LEN).for_each(|hello| self.relays.on_sending(now, hello));
+        batch.push(relay, hellos);
+    }
+
     /// Passes on the frames of a device's datagram, each with whether it is a repeated reading.
     fn take_up(
         &self,
@@ -169,7 +189,7 @@ impl Concentrator<'_> {
         now: Mono,
         from: SocketAddr,
         datagram: &[u8],
-        mut forward: impl FnMut(SocketAddr, Kind, &[u8], bool),
+        mut forward: impl FnMut(&mut Hellos, SocketAddr, Kind, &[u8], bool),
     ) -> Result<(), Cause> {
         let (server, contents) = unwrap_envelope(datagram).ok_or(Cause::Malformed)?;
         if !self.config.may_forward_to(server) {
@@ -183,6 +203,7 @@ impl Concentrator<'_> {
                 | Kind::Headroom
                 | Kind::Join
                 | Kind::Hello
+                | Kind::Notice
                 | Kind::Vote),
                 frame,
             )) = frame
@@ -193,10 +214,10 @@ impl Concentrator<'_> {
                 Barred::Full => Cause::Full,
                 Barred::SeatTaken => Cause::SeatTaken,
             })?;
-            forward(server, kind, frame, is_repeat);
+            forward(&mut directory.hellos, server, kind, frame, is_repeat);
             if kind == Kind::Hello {
                 for question in directory.regions.questions(now) {
-                    forward(server, Kind::FeederRegion, &question.frame(), false);
+                    forward(&mut directory.hellos, server, Kind::FeederRegion, &question.frame(), false);
                 }
             }
         }
@@ -211,13 +232,14 @@ impl Concentrator<'_> {
         replies: &mut SendBatch,
         mut on_command: impl FnMut(&mut Directory, &[u8]),
     ) {
-        let mut directory = lock(&self.directory);
+        let (mut directory, now) = (lock(&self.directory), self.now());
         for (from, datagram) in arrived.iter() {
             if !self.config.may_forward_to(from) {
                 self.count(Cause::Stranger);
                 continue;
             }
             for frame in frames(datagram) {
+                frame.iter().for_each(|(kind, _)| directory.hellos.on_received(now, *kind));
                 match frame.inspect(|(_, frame)| upstream.on_received(frame)) {
                     Ok((Kind::Command, signed)) => on_command(&mut directory, signed),
                     Ok((kind @ (Kind::Ack | Kind::Route | Kind::Welcome | Kind::KeyList), frame)) => {

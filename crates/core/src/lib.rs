@@ -15,6 +15,7 @@ pub mod member;
 pub mod message;
 pub mod node;
 pub mod orders;
+pub mod pacer;
 pub mod panel;
 pub mod phase_table;
 pub mod products;

@@ -26,7 +26,7 @@ pub enum Lane {
 impl Lane {
     /// By the first byte of a datagram to or from a device.
     pub fn of(datagram: &[u8]) -> Self {
-        let of_relays = [Kind::Hello, Kind::Welcome, Kind::Command, Kind::KeyList, Kind::Vote];
+        let of_relays = [Kind::Hello, Kind::Welcome, Kind::Notice, Kind::Command, Kind::KeyList, Kind::Vote];
         if is_any(datagram, &of_relays) { Self::Relays } else { Self::Gateways }
     }
 

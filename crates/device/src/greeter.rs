@@ -75,6 +75,8 @@ pub(crate) struct Attempt {
     /// A bit for each of the two relays whose answer is still awaited.
     pub awaited: u8,
     pub is_answered: bool,
+    /// Its concentrator has said that it is no cause to go direct.
+    is_told_to_wait: bool,
     pub was_unheard: bool,
     /// The least that it and any later attempt have claimed.
     pub worth: Watts,
@@ -113,6 +115,8 @@ pub(crate) struct Greeter {
     next_relay: u8,
     /// Tries that were answered directly, since one was answered through the concentrator.
     pub direct_answers: u8,
+    /// It has greeted directly since then. So commands may come directly too, and say nothing of its concentrator.
+    pub has_detoured: bool,
     /// The usual one. 0 until it has been measured.
     pub round_trip_ms: u8,
 }
@@ -216,7 +220,8 @@ impl Greeter {
         let doubts_concentrator = self.direct_answers > 0
             || lacks_acks && !situation.is_served && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
-        let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
+        let has_failed = self.misses > 0 && self.sent[0].bundled && !self.sent[0].is_told_to_wait;
+        let bundled = has_concentrator && !(has_failed && doubts_concentrator);
         let asked =
             if is_active || !bundled || situation.lacks_new_ticket { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.
@@ -228,6 +233,7 @@ impl Greeter {
             elsewhere: seat.is_none() || self.misses % ELSEWHERE == ELSEWHERE - 1,
             awaited: asked,
             is_answered: false,
+            is_told_to_wait: false,
             was_unheard: situation.is_unheard,
             worth: headroom,
             meter: situation.meter,
@@ -237,6 +243,7 @@ impl Greeter {
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
         self.unmet = self.unmet.max(situation.need);
+        self.has_detoured |= has_concentrator && !bundled;
         self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
         self.tries = self.tries.wrapping_add(attempt.elsewhere.into());
         attempt
@@ -253,10 +260,15 @@ impl Greeter {
         attempt.awaited &= !(1 << relay);
         if !core::mem::replace(&mut attempt.is_answered, true) {
             self.direct_answers = if attempt.bundled { 0 } else { self.direct_answers.saturating_add(1) };
+            self.has_detoured &= !attempt.bundled;
         }
         self.missed &= !(u8::from(!attempt.elsewhere) << relay);
         self.misses = 0;
         Some((relay, before))
+    }
+
+    pub fn on_told_to_wait(&mut self, counter: u32) {
+        self.sent[0].is_told_to_wait |= counter >> 1 == self.sent[0].serial;
     }
 
     /// Another relay has taken this one's place. It is the next to be asked.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 
-use crate::pacer::Pacer;
+use nordlicht_core::pacer::Pacer;
 
 /// After this long without an empty receive queue, hellos are shed until there is one. A hello that waits
 /// gives its device a loose clock.

@@ -22,7 +22,6 @@ mod histories;
 mod invitations;
 mod key_list;
 mod lookups;
-mod pacer;
 mod reception;
 mod round_trips;
 mod senders;

@@ -42,7 +42,7 @@ pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
-pub use tcp::since_last_data;
+pub use tcp::{listen_tcp, since_last_data};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch, Taken, XdpConfig};
 pub use wake::{Waker, wait_readable};
 

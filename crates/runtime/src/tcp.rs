@@ -1,16 +1,29 @@
-//! What the kernel knows of a TCP connection.
+//! Listening for TCP connections, and what the kernel knows of one.
 
 #![allow(unsafe_code)]
 
 use std::io;
 use std::mem::{MaybeUninit, size_of};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use nix::libc;
+use tokio::net::{TcpListener, TcpSocket};
 
 /// The kernel counts in ticks, which are at most this long.
 const TICK: Duration = Duration::from_millis(10);
+
+/// Calls that may wait to be accepted. One that finds no room is repeated only after a second, and then after two more.
+const BACKLOG: u32 = 4096;
+
+/// Call it within a Tokio runtime.
+pub fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
 
 /// At least how long ago the newest data arrived, whether or not it has been read.
 pub fn since_last_data(socket: impl AsFd) -> io::Result<Duration> {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nordlicht_runtime::TunnelConfig;
+use nordlicht_runtime::{TunnelConfig, listen_tcp};
 use nordlicht_wire::{MAX_DATAGRAM, unwrap_envelope};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -31,7 +31,7 @@ pub async fn run(path: &Path) -> Result<()> {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let mut reloads = signal(SignalKind::hangup())?;
-    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    let listener = listen_tcp(listen).with_context(|| format!("cannot listen on {listen}"))?;
     nordlicht_runtime::start_logging();
     tracing::info!(%listen, "started");
     let (servers, room) = (watch::Sender::new(Servers::default()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));

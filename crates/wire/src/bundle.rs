@@ -2,7 +2,8 @@
 
 use crate::frame::{Kind, Rejected};
 use crate::{
-    Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, LiveBatch, Reading, Route, Vote, Welcome,
+    Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, LiveBatch, Notice, Reading, Route, Vote,
+    Welcome,
 };
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
@@ -40,6 +41,7 @@ impl Kind {
             4 => (Self::Route, Route::LEN),
             5 => (Self::Hello, Hello::LEN),
             6 => (Self::Welcome, Welcome::LEN),
+            7 => (Self::Notice, Notice::LEN),
             8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
             11 => (Self::Headroom, HeadroomReport::LEN),

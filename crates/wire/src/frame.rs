@@ -18,6 +18,8 @@ pub enum Kind {
     Route = 0x40,
     Hello = 0x50,
     Welcome = 0x60,
+    /// In the clear, and only between a concentrator and its devices.
+    Notice = 0x70,
     /// Signed, not sealed. It fills the rest of its datagram.
     Command = 0x80,
     /// Signed, not sealed.
@@ -35,15 +37,22 @@ impl Kind {
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
         match self {
-            Self::Hello | Self::Welcome | Self::Command | Self::KeyList | Self::FeederRegion => None,
+            Self::Hello
+            | Self::Welcome
+            | Self::Notice
+            | Self::Command
+            | Self::KeyList
+            | Self::FeederRegion => None,
             _ => Some(Reader(frame.get(1..6)?).seat()),
         }
     }
 
-    /// The device that the clear header of a hello, welcome or key list names.
+    /// The device that the clear header of a hello, welcome, notice or key list names.
     pub fn device(self, frame: &[u8]) -> Option<crate::DeviceId> {
         match self {
-            Self::Hello | Self::Welcome | Self::KeyList => Some(Reader(frame.get(1..5)?).u32()),
+            Self::Hello | Self::Welcome | Self::Notice | Self::KeyList => {
+                Some(Reader(frame.get(1..5)?).u32())
+            }
             _ => None,
         }
     }

@@ -126,6 +126,7 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HelloHead {
     pub device: DeviceId,
+    pub counter: u32,
     pub bundled: bool,
     pub round_trip_ms: u8,
 }
@@ -172,8 +173,8 @@ impl Hello {
     /// Not yet authenticated. A hello of another version is malformed.
     pub fn peek(frame: &[u8]) -> Result<HelloHead, Rejected> {
         let mut head = Reader(sized::<{ Self::LEN }>(Kind::Hello, frame)?);
-        let (first, device, _) = (head.u8(), head.u32(), head.array::<8>());
-        let head = HelloHead { device, bundled: first & 1 != 0, round_trip_ms: head.u8() };
+        let (first, device, _boot, counter) = (head.u8(), head.u32(), head.u32(), head.u32());
+        let head = HelloHead { device, counter, bundled: first & 1 != 0, round_trip_ms: head.u8() };
         if first & !1 == Self::FIRST { Ok(head) } else { Err(Rejected::Malformed) }
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, Directory, FanOuts};
+use nordlicht_concentrator::{Bundler, Directory, FanOuts, Hellos};
 use nordlicht_core::{Mono, Role};
 use nordlicht_wire::{FeederId, Kind, frames};
 
@@ -47,14 +47,20 @@ impl Substation {
         match payload {
             Payload::Envelope(server, bytes) => {
                 for (kind, frame) in frames(bytes).flatten() {
-                    if self.directory.on_frame(now, from.address(), kind, frame).is_ok() {
-                        self.bundler.push(now, *server, frame, sender(feeder, self.port, network));
+                    let mut send = sender(feeder, self.port, network);
+                    if self.directory.on_frame(now, from.address(), kind, frame).is_err() {
+                        continue;
+                    } else if !Hellos::takes(kind) {
+                        self.bundler.push(now, *server, frame, send);
+                    } else if let Some(wait) = self.directory.hellos.push(now, *server, frame, &mut send) {
+                        send(from.address(), &wait);
                     }
                 }
             }
             Payload::Datagram(bytes) if !is_for_former_port => {
                 let mut send = sender(feeder, self.port, network);
                 for (kind, frame) in frames(bytes).flatten() {
+                    self.directory.hellos.on_received(now, kind);
                     if kind != Kind::Command {
                         self.directory.route(kind, frame).into_iter().for_each(|to| send(to, frame));
                     } else {
@@ -71,6 +77,7 @@ impl Substation {
     }
 
     pub fn tick(&mut self, feeder: FeederId, network: &mut Network) {
+        self.directory.hellos.flush(Mono(network.now), sender(feeder, self.port, network));
         self.bundler.flush(Mono(network.now), sender(feeder, self.port, network));
     }
 }

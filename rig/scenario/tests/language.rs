@@ -16,7 +16,9 @@ fn parse(rest: &str) -> Scenario {
 fn every_shipped_drill_loads_and_survives_json() {
     let drills = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../drills");
     let mut loaded = 0;
-    for path in [drills.join("field"), drills].iter().flat_map(std::fs::read_dir).flatten() {
+    for path in
+        [drills.join("field"), drills.join("narrow"), drills].iter().flat_map(std::fs::read_dir).flatten()
+    {
         let path = path.unwrap().path();
         if path.extension().is_some_and(|extension| extension == "toml") {
             let scenario = Scenario::load(&path).unwrap();

@@ -15,7 +15,7 @@ use nordlicht_runtime::NodeConfig;
 use rustix::process::{Resource, Rlimit};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
@@ -23,7 +23,6 @@ use super::admission::Admission;
 use super::connection::Connection;
 use super::{Api, Lane};
 
-const BACKLOG: u32 = 4096;
 /// Then the accepted get their turn, before newer ones can displace them.
 const ACCEPTS_IN_A_ROW: usize = 16;
 /// What one connection may keep for a request's head, and for a reply in the process and in the kernel.
@@ -83,10 +82,7 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     // Shells allow a process 1,024 files unless it asks for more.
     let limit = rustix::process::getrlimit(Resource::Nofile);
     _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+    nordlicht_runtime::listen_tcp(address)
 }
 
 async fn accept(listener: TcpListener, mut tls: Option<Certificates>, api: Arc<Api>) {

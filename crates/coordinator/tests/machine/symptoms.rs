@@ -533,6 +533,34 @@ fn a_feeder_whose_devices_each_reach_only_one_of_its_gateways_is_owned_by_them_i
     assert_eq!(owners.len(), 4);
 }
 
+/// As when its machine's table of connections is full.
+#[test]
+fn a_gateway_that_only_its_old_devices_reach_keeps_those_and_is_given_no_more() {
+    let mut world = World::start(founding(3, 2, 60, 3));
+    world.run(5000);
+    let owned_by_it = |world: &World| Vec::from_iter(world.map().placements.iter().map(|it| it.owner == 1));
+    let known = owned_by_it(&world);
+    world.ailment = Box::new({
+        let known = known.clone();
+        move |index, map, report| {
+            let is_dark =
+                |feeder: u16| map.placements[usize::from(feeder)].owner == 1 && !known[usize::from(feeder)];
+            for it in report.owned.iter_mut().filter(|it| is_dark(it.feeder)) {
+                (it.accepted_per_s, it.offered_per_s) = (0, 0);
+            }
+            let copied =
+                (0..).zip(&map.placements).filter(|(feeder, it)| it.copy == index && is_dark(*feeder));
+            report.strays = copied.map(|(feeder, _)| (feeder, 4000)).collect();
+        }
+    });
+    world.kill(gateway(0));
+    world.run(25_000);
+    for second in 25..120 {
+        assert_eq!(owned_by_it(&world), known, "after {second} s");
+        world.run(1000);
+    }
+}
+
 #[test]
 fn a_partner_that_is_behind_is_not_taken_for_cut_off_and_a_saturated_one_not_for_a_slow_disk() {
     for is_saturated in [false, true] {

@@ -4,8 +4,8 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Claim, ClusterTime, Hello, Join, KeyList, Meter, Rejected, Seat, Servers, WINDOW_MS, Welcome, Window,
-    phase_ms,
+    Claim, ClusterTime, Hello, Join, KeyList, Meter, Notice, Rejected, Says, Seat, Servers, WINDOW_MS,
+    Welcome, Window, phase_ms,
 };
 
 use super::headroom::has_changed;
@@ -78,7 +78,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let is_unheard = unheard_for(ACK_SILENCE_MS);
         let has_order = self.order(now).is_some();
         let lacks_new_ticket = has_order && now >= greeter.overdue_from(self.orders.ticket);
-        let is_served = has_order && !is_starved && !lacks_new_ticket && direct_answers == 0;
+        let is_served = has_order && !is_starved && !lacks_new_ticket && !greeter.has_detoured;
         let cause = if lacks_commands || direct_answers == 1 {
             Need::Urgent
         } else if greeter.owes_baseline(is_unheard)
@@ -226,6 +226,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
+    pub(super) fn on_notice(&mut self, notice: Notice) {
+        if notice.says == Says::Wait && notice.device == self.contacts().id {
+            self.contacts_mut().greeter.on_told_to_wait(notice.counter);
+        }
+    }
+
     pub(super) fn on_welcome(&mut self, now: DeviceTime, welcome: &Welcome, host: &mut impl Host) {
         if welcome.counter == 0 {
             return self.ask_again(now, LOST_MS);
@@ -236,6 +242,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let Some((relay, attempt)) = self.contacts_mut().greeter.answered_by(now, welcome.counter) else {
             return;
         };
+        let Contacts { id, relays, has_concentrator, .. } = self.contacts();
+        if *has_concentrator && !attempt.bundled && !attempt.is_answered {
+            let notice = Notice { says: Says::AnsweredDirect, device: *id, counter: welcome.counter };
+            let server = if attempt.elsewhere { host.flashed_relay(0) } else { relays[relay] };
+            host.send(Path { server: &server, bundled: true }, &notice.frame());
+        }
         let round_trip_ms = now.ms_since(attempt.at);
         self.contacts_mut().is_held_up = round_trip_ms > HELD_UP_MS;
         let Some(place) = &welcome.place else {
@@ -288,7 +300,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.bundled = attempt.bundled || (self.bundled && !has_failed);
         self.follow(now, welcome.version, Servers::Gateways, place.gateways, host);
         self.follow(now, welcome.version, Servers::Relays, place.relays, host);
-        self.remind(relay, welcome.counter, host);
+        self.remind((relay, attempt.bundled), welcome.counter, host);
     }
 
     /// A relay with an older map may have missed an enrolment. Its word alone counts only while no gateway saves the readings.

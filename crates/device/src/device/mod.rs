@@ -14,8 +14,8 @@ use core::mem::offset_of;
 use core::net::{Ipv4Addr, SocketAddr};
 
 use nordlicht_wire::{
-    Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected,
-    Route, Seat, Welcome, Window, frames,
+    Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Notice, Reading, ReadingHead,
+    Rejected, Route, Seat, Welcome, Window, frames,
 };
 
 use self::bypass::Way;
@@ -305,6 +305,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 Kind::Command => {
                     Command::parse(frame).map(|command| self.receive_command(&Terms::of(command), host))
                 }
+                Kind::Notice => Notice::parse(frame).map(|notice| self.on_notice(notice)),
                 Kind::KeyList => KeyList::parse(frame).and_then(|list| self.on_key_list(now, &list, host)),
                 _ => Err(Rejected::Malformed),
             });

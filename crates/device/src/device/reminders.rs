@@ -21,14 +21,14 @@ impl Contacts {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// Call it once for each hello that is welcomed.
-    pub(super) fn remind(&mut self, relay: usize, counter: u32, host: &mut impl Host) {
+    /// Call it once for each hello that is welcomed, with that one's way.
+    pub(super) fn remind(&mut self, (relay, bundled): (usize, bool), counter: u32, host: &mut impl Host) {
         let (unique, contacts) = (u64::from(counter) << 32 | u64::from(self.boot), self.contacts_mut());
         if contacts.reminders > 0 {
             contacts.reminders -= 1;
             let reminder = Reminder { device: Some(contacts.id), unique, version: contacts.former_version };
             host.send(
-                Path { server: &contacts.relays[relay], bundled: false },
+                Path { server: &contacts.relays[relay], bundled },
                 &reminder.seal(&contacts.control_key),
             );
         }

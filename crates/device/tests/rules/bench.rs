@@ -106,10 +106,13 @@ pub struct Bench {
     pub moved_to: Option<FeederId>,
     pub rank: u8,
     pub is_enrolled: bool,
-    /// The map's version in a refusal. Other welcomes name 1.
+    /// The map's version in a welcome, and in a refusal.
+    pub version: u64,
     pub refusing_version: u64,
     /// Whether hellos are answered: direct, and through the concentrator.
     pub answers: [bool; 2],
+    /// Whether the concentrator says so to each hello.
+    pub tells_to_wait: bool,
     /// The ports of the relays that welcomes name, and of those that answer nothing. A relay's boot is its port.
     pub relays: [u16; 2],
     pub dead: Vec<u16>,
@@ -164,8 +167,10 @@ impl Bench {
             moved_to: None,
             rank: u8::MAX,
             is_enrolled: true,
+            version: 1,
             refusing_version: 0,
             answers: [true; 2],
+            tells_to_wait: false,
             relays: [1, 2],
             dead: Vec::new(),
             coordinators: vec![101, 102, 103],
@@ -212,7 +217,10 @@ impl Bench {
 
     fn answer(&mut self, until: DeviceTime) {
         loop {
-            for (to, bundled, hello) in self.wires.hellos.drain(..) {
+            for (to, bundled, hello) in std::mem::take(&mut self.wires.hellos) {
+                if bundled && self.tells_to_wait {
+                    self.receive(&Notice { says: Says::Wait, device: 1, counter: hello.counter }.frame());
+                }
                 if self.answers[usize::from(bundled)] && !self.dead.contains(&to.port()) {
                     self.under_way.push_back((DeviceTime(self.now.0 + self.delay_ms * 1000), to, hello));
                 }
@@ -261,7 +269,7 @@ impl Bench {
             relay_boot: relay.port().into(),
             relay_clock: Mono(self.reading_us(relay.port().into())),
             cluster_time: ClusterTime((self.now.0 + CLUSTER_US).wrapping_add_signed(self.step_us)),
-            version: if self.is_enrolled { 1 } else { self.refusing_version },
+            version: if self.is_enrolled { self.version } else { self.refusing_version },
             place: self.is_enrolled.then_some(place),
         };
         welcome.seal(&CONTROL, self.now.0.into())

@@ -11,6 +11,53 @@ fn goes_direct_when_its_concentrator_dies_and_returns_to_it() {
 }
 
 #[test]
+fn it_stays_with_a_concentrator_that_tells_it_to_wait_and_reports_a_direct_answer_once_that_stops() {
+    for rank in [0, u8::MAX] {
+        let mut bench = Bench::served(SEAT, rank);
+        (bench.answers, bench.tells_to_wait) = ([true, false], true);
+        for _ in 0..600 {
+            bench.hellos(1, [false; 2]);
+            assert!(
+                bench.wires.sent.iter().all(|(_, bundled, frame)| *bundled || Hello::peek(frame).is_err())
+            );
+        }
+        bench.tells_to_wait = false;
+        let has_reported = |_| {
+            bench.hellos(1, [false; 2]);
+            let mut notices = bench.wires.sent.iter().filter(|it| it.1).flat_map(|it| Notice::parse(&it.2));
+            notices.any(|it| it.says == Says::AnsweredDirect)
+        };
+        assert!((0..150).any(has_reported), "{rank}");
+    }
+}
+
+#[test]
+fn a_notice_about_another_hello_does_not_keep_it_from_going_direct() {
+    for (device, ahead) in [(2, 0), (1, 2)] {
+        let mut bench = Bench::served(SEAT, 0);
+        bench.answers = [false; 2];
+        let goes_direct = |_| {
+            bench.hellos(1, [false; 2]);
+            let Some(hello) = bench.wires.sent.iter().find_map(|it| Hello::peek(&it.2).ok()) else {
+                return false;
+            };
+            bench.receive(&Notice { says: Says::Wait, device, counter: hello.counter + ahead }.frame());
+            !hello.bundled
+        };
+        assert!((0..10).any(goes_direct));
+    }
+}
+
+#[test]
+fn reminders_take_the_way_of_their_hellos() {
+    let mut bench = Bench::served(SEAT, 0);
+    bench.version = 2 * Reminder::LEAP;
+    bench.next_hello();
+    let reminders = bench.wires.sent.iter().filter(|it| Reminder::peek(&it.2).is_ok());
+    assert_eq!(Vec::from_iter(reminders.map(|it| it.1)), [true; 2]);
+}
+
+#[test]
 fn one_direct_answer_does_not_take_its_readings_off_the_concentrator() {
     let mut bench = Bench::boot(1, DeviceTime(0), true);
     bench.run_ms(1000);

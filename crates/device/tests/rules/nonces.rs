@@ -35,7 +35,7 @@ proptest! {
         }
         sent.append(&mut bench.wires.sent);
         let mut by_nonce = BTreeMap::new();
-        for (.., frame) in &sent {
+        for (.., frame) in sent.iter().filter(|(.., frame)| Notice::parse(frame).is_err()) {
             prop_assert_eq!(*by_nonce.entry(&frame[..HEADER]).or_insert(frame), frame);
         }
     }

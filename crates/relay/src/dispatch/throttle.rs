@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 
-use crate::pacer::Pacer;
+use nordlicht_core::pacer::Pacer;
 
 /// The time in which a step's first copies leave. Slow links go first, and quick ones have this long to spare.
 const FIRST_COPIES: Duration = Duration::from_millis(24);

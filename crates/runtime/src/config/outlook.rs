@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::Role;
+use nordlicht_core::pacer::{HELLO_DATAGRAMS, SCOUTS};
+use nordlicht_core::panel::MEMBERS;
 
 use super::{ClusterSpec, Retention};
 
@@ -34,10 +36,13 @@ const COSTS: [Cost; 2] = [
 const MOST_CORES: f64 = 1.0;
 /// The links of docs/scale.md were full from 110,000 a second on.
 const MOST_DATAGRAMS_PER_S: f64 = 100_000.0;
+/// The placement lets a relay have so many more seats than the others, to keep regions near their controllers.
+const MOST_OF_THE_MEAN: f64 = 1.25;
 
 /// The horizon, a period that is filling, and the time to seal and trim.
 const LOG_S: f64 = 1920.0;
 const DEVICES_ON_A_FEEDER: u64 = 1700;
+const DEVICES_ON_A_CONCENTRATOR: u64 = 2000;
 const HOUR_S: f64 = 3600.0;
 /// Below this, a size is most likely meant in megabytes or more, however small the fleet is at first.
 const LEAST_BYTES: f64 = 500_000.0;
@@ -200,13 +205,19 @@ impl ClusterSpec {
                 rounded(readings_per_s * bytes[way] * 8.0, &[(1e9, "Gbit/s"), (1e6, "Mbit/s")], f64::round);
             format!("{:.1} cores and {link}", cores[way].max(0.1))
         });
-        let datagrams_per_s = readings_per_s * datagrams;
-        let room =
-            (datagrams > 0.0).then(|| format!(" with room for {datagrams_per_s:.0} datagrams a second"));
         outlook.notes.push(format!(
-            "{when}each of {left} {name}s needs about {bundled}{}, or without concentrators {direct}",
-            room.unwrap_or_default()
+            "{when}each of {left} {name}s needs about {bundled}, or without concentrators {direct}"
         ));
+        if role == Role::Relay {
+            let share = (MOST_OF_THE_MEAN / left as f64).min(1.0);
+            let [per_s, at_once, direct_per_s] =
+                self.most_datagrams(devices).map(|it| (it as f64 * share).ceil());
+            outlook.notes.push(format!(
+                "whatever else fails, devices send a relay at most {per_s} datagrams a second and {at_once} more at once, \
+                 or without concentrators {direct_per_s} a second"
+            ));
+        }
+        let datagrams_per_s = readings_per_s * datagrams;
         let load = (cores[0] / MOST_CORES).max(datagrams_per_s / MOST_DATAGRAMS_PER_S);
         if load > 1.0 {
             let survivors = (left as f64 * load).ceil() as usize;
@@ -219,6 +230,23 @@ impl ClusterSpec {
                 "{when}{all} {name}s are too few for {devices} devices; have at least {needed}{how}"
             ));
         }
+    }
+
+    /// What all relays together can get from working concentrators and their devices: in each second, and once beyond that.
+    /// Then what they can get in each second from direct devices.
+    fn most_datagrams(&self, devices: u64) -> [u64; 3] {
+        let feeders = devices.min(self.fleet.feeders.into()).max(1);
+        let needed = feeders * devices.div_ceil(feeders * DEVICES_ON_A_CONCENTRATOR);
+        let concentrators = needed.max(self.concentrators.len() as u64);
+        let votes = 5 * devices.min(u64::from(self.fleet.regions) * u64::from(MEMBERS));
+        // A scout greets both relays, and so does a direct device, in every fourth window at most.
+        let [per_s, at_once] =
+            [HELLO_DATAGRAMS.per_s + 2 * SCOUTS.per_s, HELLO_DATAGRAMS.burst + 2 * SCOUTS.burst];
+        [
+            votes + concentrators * u64::from(per_s),
+            concentrators * u64::from(at_once),
+            votes + devices * 5 / 2,
+        ]
     }
 
     fn foresee_sites(&self, outlook: &mut Outlook) {

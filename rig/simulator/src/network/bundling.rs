@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, READING_LINGER};
+use nordlicht_concentrator::{Bundler, Hellos, READING_LINGER};
 use nordlicht_core::Mono;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
@@ -70,9 +70,18 @@ impl Concentrator {
         self.bundler.push_all(Mono(at_us), server, frames, len, send);
     }
 
-    fn flush(&mut self, now_us: u64, outlet: &mut Outlet) {
+    /// Its notice to the device goes down as a server's frame would.
+    fn greet(&mut self, at_us: u64, relay: SocketAddr, frame: &[u8], outlet: &mut Outlet) {
         let send =
             |to, datagram: &[u8]| outlet.send(fate(&self.faults, Peer::Server(to), true), to, datagram);
+        let notice = self.hellos.push(Mono(at_us), relay, frame, send);
+        outlet.held_up.extend(notice.map(|it| (Fate::Delayed { us: 0 }, Packet::FromServer(it.into()))));
+    }
+
+    fn flush(&mut self, now_us: u64, outlet: &mut Outlet) {
+        let mut send =
+            |to, datagram: &[u8]| outlet.send(fate(&self.faults, Peer::Server(to), true), to, datagram);
+        self.hellos.flush(Mono(now_us), &mut send);
         self.bundler.flush(Mono(now_us), send);
         self.repeats.flush(Mono(now_us), |to, datagram| {
             outlet.send_repeats(fate(&self.faults, Peer::Server(to), true), to, datagram)
@@ -97,7 +106,13 @@ impl Network {
                 let link = frame.home - concentrator.directory.homes.start;
                 concentrator.fan_out.on_hello(link as u16, hello.round_trip_ms);
             }
-            (0..frame.copies).for_each(|_| concentrator.push(now_us, server, (bytes, bytes.len()), outlet));
+            for _ in 0..frame.copies {
+                if Hellos::takes(kind) {
+                    concentrator.greet(now_us, server, bytes, outlet);
+                } else {
+                    concentrator.push(now_us, server, (bytes, bytes.len()), outlet);
+                }
+            }
         });
     }
 
@@ -204,7 +219,8 @@ impl Network {
         let concentrator = &mut exchange.concentrators[usize::from(index)];
         let mut outlet = Outlet { index, ports, offered: &mut exchange.offered, held_up: Vec::new() };
         work(concentrator, &mut outlet);
-        let due = concentrator.bundler.next_due().into_iter().chain(concentrator.repeats.next_due()).min();
+        let Concentrator { bundler, repeats, hellos, .. } = concentrator;
+        let due = [bundler.next_due(), repeats.next_due(), hellos.next_due()].into_iter().flatten().min();
         exchange.due_us[usize::from(index)] = due.map_or(u64::MAX, |due| due.0);
         for (fate, packet) in outlet.held_up {
             exchange.hold_up(now_us, index, fate, || packet);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, CommandQueue, FanOut};
+use nordlicht_concentrator::{Bundler, CommandQueue, FanOut, Hellos};
 use nordlicht_device::LONGEST_FRAME;
 
 use super::Frame;
@@ -45,6 +45,7 @@ pub struct Concentrator {
     pub bundler: Bundler,
     /// For readings that are sent again.
     pub repeats: Bundler,
+    pub hellos: Hellos,
     pub fan_out: FanOut,
     /// Each with the time when it came. A fan-out that has begun is not cut short, as a real one can be.
     pub queued: CommandQueue<(CommandId, u64)>,
@@ -60,6 +61,7 @@ impl Concentrator {
             inflow: Inflow::default(),
             bundler: Bundler::new(),
             repeats: Bundler::new(),
+            hellos: Hellos::default(),
             fan_out: FanOut::new(directory.homes.len() as u16),
             queued: CommandQueue::default(),
             gist: None,

@@ -1,5 +1,6 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
+use nordlicht_core::Mono;
 use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
 
@@ -94,6 +95,7 @@ impl Downlinks {
             }
         }
         for (kind, bytes) in frames(&datagram[count * ACK_BYTES..]).flatten() {
+            concentrator.hellos.on_received(Mono(now_us), kind);
             if kind == Kind::Command {
                 if let Some(head) = concentrator.fan_out.admit(bytes)
                     && let Some(id) = self.known.add(now_us, bytes)

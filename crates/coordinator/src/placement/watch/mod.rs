@@ -152,6 +152,12 @@ impl Watch {
         }
         self.feeders.describe(now, &mut conditions.feeders);
         self.gateways.describe(now, &cluster.map, &mut conditions);
+        // One feeder may have lost its route. Two show a gateway that serves only the devices that it already has.
+        for (&index, condition) in &mut conditions.gateways {
+            if conditions.feeders.iter().filter(|it| it.shunned == Some(index)).nth(1).is_some() {
+                condition.readiness = condition.readiness.max(Readiness::Wary);
+            }
+        }
         conditions
     }
 }
