@@ -3,7 +3,7 @@
 use core::num::NonZeroU8;
 
 use crate::bytes::Reader;
-use crate::frame::{open, seal};
+use crate::frame::{open_body, seal, sized};
 use crate::{HEADER, Key, Kind, Meter, Reading, Rejected, Seat, TAG, Values};
 
 /// Watts. At an activation `a` from 0 to 1 a device draws `baseline_w - a * up_w`, and at `-a`,
@@ -105,8 +105,15 @@ impl HeadroomReport {
     }
 
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let plain = open::<{ Self::LEN }>(key, Kind::Headroom, frame)?;
-        let (mut head, mut body) = (Reader(&plain), Reader(&plain[HEADER..]));
+        let (frame, mut body) = (sized(Kind::Headroom, frame)?, [0; Reading::BODY]);
+        open_body(key, frame, &mut body)?;
+        Self::from_body(frame, &body)
+    }
+
+    /// Reads an authentic frame whose body has been opened.
+    #[inline]
+    pub fn from_body(frame: &[u8; Self::LEN], body: &[u8; Reading::BODY]) -> Result<Self, Rejected> {
+        let (mut head, mut body) = (Reader(sized::<{ Self::LEN }>(Kind::Headroom, frame)?), Reader(body));
         let unit_w = ScaledHeadroom::unit_w(head.u8() & 15).ok_or(Rejected::Malformed)?;
         let headroom =
             ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), unit_w };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use nordlicht_core::message::census::{Ask, CensusMessage, Excerpt};
 use nordlicht_core::{Message, Mono, Outbox, Role};
+use nordlicht_runtime::prefetch_all;
 
 use super::Gateway;
 
@@ -42,7 +43,17 @@ impl Gateway {
         // A time that is yet to come is that of an earlier boot.
         let Some((_, roster)) = self.view.as_ref().filter(|_| asked <= now) else { return };
         self.live.requests.on_answered(asked, relay);
-        for excerpt in excerpts {
+        for (place, excerpt) in excerpts.iter().enumerate() {
+            // A feeder, its words and their seats are far apart, and none is in a cache.
+            if let Some(later) = excerpts.get(place + 2) {
+                self.feeders.get(later.feeder).and_then(|it| it.role.taking()).inspect(|it| {
+                    prefetch_all(&it.intake.headrooms);
+                });
+                prefetch_all(&later.words[..later.words.len().min(64)]);
+            }
+            if let Some(next) = excerpts.get(place + 1) {
+                self.feeders.taking(next.feeder).inspect(|it| it.intake.headrooms.warm_excerpt(next));
+            }
             if let (Some(owned), Some(table)) =
                 (self.feeders.taking(excerpt.feeder), roster.table(excerpt.feeder))
             {

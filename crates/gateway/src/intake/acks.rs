@@ -120,10 +120,10 @@ impl Intake {
         receipts.acks = spare;
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
-        let visited = if self.unrested > 0 { self.seat_states.len() } else { 0 };
-        self.unrested = self.unrested.saturating_sub(1);
-        // By seat, that of its new rows which no note covers.
-        let mut fingerprints = self.summaries.add(&self.cells, visited, floor);
+        let mut visits = Vec::new();
+        self.stirred.take(&self.cells, self.seat_states.len(), &mut visits);
+        let fingerprints = &mut self.fingerprints[..];
+        self.summaries.add(&self.cells, fingerprints, floor);
         for Note { seat, fingerprint, .. } in &self.late {
             fingerprints[*seat as usize] = fingerprints[*seat as usize].wrapping_sub(*fingerprint);
         }
@@ -132,7 +132,7 @@ impl Intake {
         }
 
         if !self.pace.holds() {
-            receipts.acks.reserve(self.cells.len().min(self.seat_states.len()) + self.late.len());
+            receipts.acks.reserve(visits.len() + self.late.len());
         }
         let mut drafter =
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
@@ -141,26 +141,31 @@ impl Intake {
         self.debts.on_commit(credit, now.0.saturating_sub(self.first.0 + 1));
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
-        for (seat, fingerprint) in (0..).zip(fingerprints) {
-            prefetch_at(&self.seat_states, seat as usize + SEATS_AHEAD);
+        for (place, &seat) in visits.iter().enumerate() {
+            visits.get(place + SEATS_AHEAD).inspect(|later| prefetch_at(&self.seat_states, **later as usize));
             let seat_state = &mut self.seat_states[seat as usize];
             let SeatState { source, slots, dense, key, .. } = *seat_state;
             (seat_state.slots, seat_state.quota) = Default::default();
             if slots == 0 {
                 seat_state.sender = None;
             } else {
-                self.contacts.on_heard(seat);
+                self.stirred.add(seat);
                 let from_oldest = LiveBit::from_oldest(self.first, slots);
-                let Some(fingerprint) = self.pace.ack(seat, from_oldest, dense, fingerprint) else {
+                if self.pace.waits(seat, from_oldest, dense) {
                     seat_state.slots = LiveBit::moved(from_oldest, now.minus(1));
                     continue;
-                };
+                }
+                self.contacts.on_heard(seat);
+                let fingerprint = std::mem::take(&mut self.fingerprints[seat as usize]);
                 let (first, slots) = LiveBit::named(self.first, dense, slots);
                 let note = Note { seat, source, first, slots, dense, fingerprint };
                 let draft = receipts.acks.add(source, key);
                 drafter.draft(&note, Verdict::Saved, summaries(&mut tables, &note), draft);
             }
         }
+        debug_assert!(
+            (0..).zip(&self.seat_states).all(|(seat, it)| it.is_at_rest() || self.stirred.has(seat))
+        );
 
         self.late.sort_unstable_by_key(|note| (Stretch::of(note.first), note.seat));
         for notes in self.late.chunk_by(|a, b| Stretch::of(a.first) == Stretch::of(b.first)) {

@@ -94,7 +94,7 @@ impl Ration {
 }
 
 /// What one device has used since the last commit. Only authenticated frames spend it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Quota {
     pub repeated: u8,
     /// Refusals and routes.

@@ -41,6 +41,11 @@ impl Contacts {
         self.refused[seat as usize] = Some((self.now, cause));
     }
 
+    #[inline]
+    pub fn warm_connection(&self, seat: SeatId) {
+        nordlicht_runtime::prefetch_at(&self.connections, seat as usize);
+    }
+
     pub fn on_headroom(&mut self, seat: SeatId, connection: Connection, seats: usize) {
         self.connections.resize(seats, None);
         self.connections[seat as usize] = Some(connection);

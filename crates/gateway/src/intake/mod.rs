@@ -10,9 +10,11 @@ mod pace;
 pub mod pool;
 mod readings;
 mod rejects;
+mod reports;
 pub mod seats;
 mod sieve;
 mod slot;
+mod stirred;
 pub mod summaries;
 #[cfg(test)]
 mod tests;
@@ -25,8 +27,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::{Cell, Row};
 use nordlicht_wire::{
-    Credit, FeederId, HeadroomReport, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, Rejected,
-    SeatId, Values, Window,
+    Credit, FeederId, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, SeatId, Values, Window,
 };
 
 pub use self::acks::Closing;
@@ -35,6 +36,7 @@ use self::contacts::Contacts;
 use self::credits::Debts;
 use self::next_keys::NextKeys;
 use self::pace::Pace;
+use self::stirred::Stirred;
 use self::summaries::Summaries;
 use crate::budget::Class;
 use crate::counters::Counters;
@@ -48,8 +50,6 @@ use crate::live::headroom::Headrooms;
 const SOURCES_SEARCHED: usize = 64;
 /// A seat is loaded from memory while this many frames before it are opened.
 const LOOK_AHEAD: usize = 16;
-/// No seat's state has a trace of a frame after so many commits: its ack may wait for one, and its sender outlasts that.
-const COMMITS_TO_REST: u8 = 3;
 
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]
@@ -65,6 +65,12 @@ struct SeatState {
     quota: Quota,
     /// Its enrolment ends, so each reading's window has to be checked against it.
     ends: bool,
+}
+
+impl SeatState {
+    fn is_at_rest(&self) -> bool {
+        (self.slots, self.sender, self.quota) == Default::default()
+    }
 }
 
 const _: () = assert!(size_of::<SeatState>() == 32);
@@ -153,8 +159,9 @@ pub struct Intake {
     pub backlog: u32,
     ration: Ration,
     debts: Debts,
-    /// The commits that must still visit the seats.
-    unrested: u8,
+    stirred: Stirred,
+    /// By seat: the sum of the prints of the readings that its next live ack will name, as of the last commit.
+    fingerprints: Vec<u32>,
     allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
@@ -182,7 +189,8 @@ impl Intake {
             backlog: 0,
             ration: Ration::default(),
             debts: Debts::default(),
-            unrested: 0,
+            stirred: Stirred::default(),
+            fingerprints: Vec::new(),
             allows_batches: false,
             sources,
             late,
@@ -214,6 +222,8 @@ impl Intake {
                 self.seat_states.push(SeatState { key, slots, source, dense, sender, quota, ends });
             }
         }
+        self.stirred.make_room(self.seats());
+        self.fingerprints.resize(self.seats(), 0);
     }
 
     pub fn seats(&self) -> usize {
@@ -238,27 +248,9 @@ impl Intake {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         }
-        (seat_state.quota.answers, self.unrested) = (1, COMMITS_TO_REST);
+        seat_state.quota.answers = 1;
+        self.stirred.add(seat);
         Some(seat_state.key)
-    }
-
-    pub fn take_headroom(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) {
-        let seats = self.seat_states.len();
-        *match self.seat_states.get_mut(seat as usize) {
-            None => &mut counters.rejected_unknown_seat,
-            Some(_) if !self.headrooms.admit(seats) => &mut counters.shed_headroom_reports,
-            Some(seat_state) => {
-                match self.next_keys.open(seat, &mut seat_state.key, |key| HeadroomReport::open(frame, key)) {
-                    Ok(report) if self.headrooms.on_report(&report, seats) => {
-                        self.contacts.on_headroom(seat, report.connection, seats);
-                        &mut counters.headroom_reports
-                    }
-                    Ok(_) => &mut counters.shed_headroom_reports,
-                    Err(Rejected::Forged) => &mut counters.rejected_forged,
-                    Err(Rejected::Malformed) => &mut counters.rejected_malformed,
-                }
-            }
-        } += 1;
     }
 
     fn source(&mut self, from: SocketAddr, bundled: bool) -> u32 {

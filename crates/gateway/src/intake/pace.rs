@@ -18,22 +18,21 @@ const WARY_ACKS: u8 = 25;
 
 #[derive(Clone, Copy, Default)]
 struct SeatPace {
-    /// That of the readings whose ack waits.
-    fingerprint: u32,
     /// The low byte of the window after those of its last live ack.
     next: Option<u8>,
     wary_acks: u8,
 }
 
-/// One feeder's. Each commit calls [`Self::begin`], then [`Self::ack`] for each seat that has unacked live readings, and
+/// One feeder's. Each commit calls [`Self::begin`], then [`Self::waits`] for each seat that has unacked live readings, and
 /// [`Self::on_saved`] if it reaches both disks.
 ///
 /// No two commits in a row let acks wait, and an ack leaves only if both commits whose readings it names were saved.
 #[derive(Default)]
 pub struct Pace {
     seats: Vec<SeatPace>,
-    /// The newest commit's number and time, and whether it lets acks wait.
+    /// The newest commit's number, time and window, and whether it lets acks wait.
     newest: (u64, ClusterTime),
+    window: Window,
     holds: bool,
     /// True in every second commit.
     is_turn: bool,
@@ -61,7 +60,7 @@ impl Pace {
         self.seats.resize(seats, SeatPace::default());
         let ((last, _), waiting) =
             (std::mem::replace(&mut self.newest, commit), std::mem::take(&mut self.waiting));
-        self.is_turn = !self.is_turn;
+        (self.window, self.is_turn) = (commit.1.window(), !self.is_turn);
         self.holds = self.is_turn && has_next && self.saved == last && self.was_prompt;
         let (commit, rests_on) = (commit.0, (waiting > 0).then_some(last));
         Receipts { commit, rests_on, readings, named: readings + waiting, ..Receipts::default() }
@@ -76,26 +75,22 @@ impl Pace {
         self.waiting
     }
 
-    /// Takes what a seat's ack would name, and the fingerprint of this commit's part of that. Returns the whole
-    /// fingerprint, or `None` if the ack is to wait. At short intervals each commit fills an ack, which is not `dense`.
+    /// Takes what a seat's ack would name, and returns whether the ack is to wait. At short intervals each commit fills an
+    /// ack, which is not `dense`.
     #[inline(always)]
-    pub fn ack(&mut self, seat: SeatId, (first, slots): (Window, u32), dense: bool, new: u32) -> Option<u32> {
+    pub fn waits(&mut self, seat: SeatId, (first, slots): (Window, u32), dense: bool) -> bool {
         let pace = &mut self.seats[seat as usize];
         let is_next = pace.next == Some(first.0 as u8) && slots & slots.wrapping_add(1) == 0;
-        let is_young =
-            || self.newest.1.window().0.wrapping_sub(first.0) <= USUAL_WINDOWS && slots >> USUAL_WINDOWS == 0;
+        let is_young = || self.window.0.wrapping_sub(first.0) <= USUAL_WINDOWS && slots >> USUAL_WINDOWS == 0;
         if self.holds && dense && is_next && pace.wary_acks == 0 && is_young() {
-            (pace.fingerprint, self.waiting) = (new, self.waiting + u64::from(slots.count_ones()));
-            return None;
+            self.waiting += u64::from(slots.count_ones());
+            return true;
         }
         let wary_acks =
             if is_next || pace.next.is_none() { pace.wary_acks.saturating_sub(1) } else { WARY_ACKS };
         let next = dense.then(|| first.plus((u32::BITS - slots.leading_zeros()).into()).0 as u8);
-        Some(
-            std::mem::replace(pace, SeatPace { fingerprint: 0, next, wary_acks })
-                .fingerprint
-                .wrapping_add(new),
-        )
+        *pace = SeatPace { next, wary_acks };
+        false
     }
 
     /// Returns whether the commit that these receipts rest on was saved too.

@@ -11,7 +11,7 @@ use nordlicht_wire::{Batch, HEADER, Kind, LiveBatch, Reading, ReadingHead, Refus
 
 use super::sieve::{Frame, Sieve, head};
 use super::slot::Known;
-use super::{COMMITS_TO_REST, Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
+use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
 use crate::live::Paired;
@@ -105,7 +105,6 @@ impl Intake {
         };
         let admission =
             Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
-        self.unrested = COMMITS_TO_REST;
         let taken_before = Ration::taken(&context.worker.counters);
         let (cells_before, sources_before) = (self.cells.len(), self.sources.len());
         let waiting = self.seat_states.get(run.frames.seat()).filter(|it| it.slots != 0).map(|it| it.source);
@@ -166,12 +165,8 @@ impl Intake {
         sieve.start(frames);
         while !sieve.is_done() {
             sieve.sift(frames, &taking.usual_ms, context.ledger);
-            for seat in sieve.reports.iter().map(|place| head(at(place)).seat.index as usize) {
-                self.warm_seat(seat);
-                self.headrooms.warm_report(seat);
-            }
-            for frame in sieve.reports.iter().map(at) {
-                self.take_headroom(head(frame).seat.index, frame, &mut context.worker.counters);
+            if !sieve.reports.is_empty() {
+                self.take_reports(frames, &sieve.reports, &mut context.worker.counters);
             }
             if !sieve.fresh.is_empty() && !self.take_fresh(frames, sieve, taking, context) {
                 // Only an authentic reading may make the ledger grow.
@@ -304,6 +299,7 @@ impl Intake {
             return shed(&mut counters.rejected_forged);
         };
         seat_state.quota.batches += 1;
+        self.stirred.add(seat);
         Some(batch)
     }
 

@@ -23,6 +23,7 @@ impl Intake {
         context: &mut Context<'_>,
     ) {
         let Reading { head, values } = *reading;
+        self.stirred.add(head.seat.index);
         match sort {
             Sort::Repeated if values.is_valid() => self.repeat(&head, values, source, context),
             Sort::Unwanted(verdict) if values.is_valid() => self.refuse(reading, verdict, source, context),

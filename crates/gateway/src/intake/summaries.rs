@@ -131,19 +131,17 @@ impl Summaries {
         self.asks.len() + self.disputes.len()
     }
 
-    /// Takes a commit's new readings, and returns their fingerprints by seat.
-    pub fn add(&mut self, mut cells: &[Cell], seats: usize, floor: Window) -> Vec<u32> {
-        let mut added = vec![0u32; seats];
+    /// Takes a commit's new readings, and also adds their prints to `by_seat`, which has every seat.
+    pub fn add(&mut self, mut cells: &[Cell], by_seat: &mut [u32], floor: Window) {
         while let Some(oldest) = self.columns.first_entry().filter(|it| *it.key() < Stretch::of(floor)) {
             oldest.remove();
         }
         while let Some(stretch) = cells.first().map(|cell| Stretch::of(cell.window())) {
             let sums = &mut self.columns.entry(stretch).or_default().sums;
-            sums.make_room(seats);
-            let count = add_prints(cells, stretch, [&mut sums.by_seat, &mut added]);
+            sums.make_room(by_seat.len());
+            let count = add_prints(cells, stretch, [&mut sums.by_seat, by_seat]);
             (sums.readings, cells) = (sums.readings + count as u64, &cells[count..]);
         }
-        added
     }
 
     /// Takes a block from another gateway, which `ledger` has just counted. Sums that were whole stay so, or each commit of
@@ -314,8 +312,9 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
         let are_all_in = some.iter().filter(is_in).count() == some.len();
         let count = if are_all_in { some.len() } else { some.iter().take_while(is_in).count() };
         // Cells come in no order of seats, so each would wait for its own cache line.
-        if done == 0 && count == prints.len() && kept.len() <= 4096 {
+        if done == 0 && count == prints.len() && kept.len() <= cells.len().min(16_384) {
             prefetch_all(kept);
+            prefetch_all(added);
         }
         for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
             *sum = print(&cell.row());
@@ -373,7 +372,7 @@ fn load(entries: &[Entry], first: usize, rows: &mut Squares) {
     for (step, entry) in entries.iter().enumerate() {
         for (slot, bits) in entry.slot_bits().enumerate() {
             let bits = bits.get(first..).unwrap_or_default();
-            let seats: [u64; LANES] = std::array::from_fn(|lane| bits.get(lane).copied().unwrap_or(0));
+            let seats = bits.first_chunk::<LANES>().copied().unwrap_or_else(|| padded(bits));
             rows[step] = std::array::from_fn(|lane| rows[step][lane] | seats[lane]);
             for (digit, row) in rows[Summary::SLOT_SHIFT..][..3].iter_mut().enumerate() {
                 let digit = (slot as u64 >> digit & 1).wrapping_neg();
@@ -386,6 +385,13 @@ fn load(entries: &[Entry], first: usize, rows: &mut Squares) {
     swap_corners::<4>(rows);
     swap_corners::<2>(rows);
     swap_corners::<1>(rows);
+}
+
+#[inline(always)]
+fn padded(bits: &[u64]) -> [u64; LANES] {
+    let mut all = [0; LANES];
+    all.iter_mut().enumerate().for_each(|(lane, word)| *word = bits.get(lane).copied().unwrap_or(0));
+    all
 }
 
 #[inline(always)]
@@ -429,7 +435,7 @@ mod tests {
         }
         let (mut ledger, mut summaries) = (Ledger::default(), Summaries::default());
         ledger.merge(&Encoder::default().encode(0, &rows));
-        summaries.add(&Vec::from_iter(rows.iter().copied().map(Cell::from)), 200, Window(0));
+        summaries.add(&Vec::from_iter(rows.iter().copied().map(Cell::from)), &mut [0; 200], Window(0));
         (rows, ledger, summaries)
     }
 
@@ -481,7 +487,7 @@ mod tests {
             "it is not its turn"
         );
         assert!(summaries.start_recall(&ledger, &mut 0).is_some() && !summaries.wants_recall());
-        summaries.add(&[], 200, STRETCH.windows().end);
+        summaries.add(&[], &mut [0; 200], STRETCH.windows().end);
         assert!(summaries.columns.is_empty());
     }
 }

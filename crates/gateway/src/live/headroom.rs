@@ -102,6 +102,10 @@ impl Headrooms {
         self.register.tick(now, table, rating_w, |seat| self.dormant.wake([seat].into_iter()));
     }
 
+    pub fn warm_excerpt(&self, excerpt: &Excerpt) {
+        self.register.warm(&excerpt.words);
+    }
+
     pub fn on_excerpt(&mut self, relay: u16, asked: Mono, excerpt: &Excerpt, table: &SeatTable) {
         if self.progress.on_excerpt(relay, asked, excerpt) {
             self.register.on_words(asked, &excerpt.words, table);

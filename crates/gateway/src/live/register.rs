@@ -8,7 +8,7 @@ use nordlicht_core::message::power::Headroom;
 use nordlicht_core::message::words::Words;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{Mono, belief};
-use nordlicht_runtime::prefetch_at;
+use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{DeviceId, Meter, SeatId};
 
 use super::latest::{AGED, MAX_SEATS, UNREAD, UNUSUAL, USUAL};
@@ -172,10 +172,17 @@ impl Register {
         }
     }
 
+    /// Starts loading what [`Self::on_words`] will need.
+    pub fn warm(&self, words: &[Word]) {
+        for seat in words.iter().map(|word| word.entry.seat as usize) {
+            self.seats.get(seat).inspect(|it| prefetch_all(*it));
+            prefetch_at(&self.wanted, seat);
+        }
+    }
+
     /// Takes a relay's words, which it made after it was `asked`.
     pub fn on_words(&mut self, asked: Mono, words: &Words, table: &SeatTable) {
         let asked_ms = asked.0 / 1000;
-        words.iter().for_each(|word| prefetch_at(&self.seats, word.entry.seat as usize));
         for word in words.iter().filter(|it| it.entry.seat < MAX_SEATS) {
             let index = word.entry.seat;
             self.make_room(index as usize + 1);

@@ -164,6 +164,8 @@ pub struct AckQueue {
     queue: VecDeque<Receipts>,
     /// How many runs of the first have been sent.
     sent: usize,
+    /// The first has been sealed. That is done at once, since the cipher needs several acks, and a run may have only one.
+    is_sealed: bool,
     /// Emptied ones, for later commits. The allocator would give such large blocks back to the kernel, which zeroes them.
     spare: Vec<Acks>,
 }
@@ -192,11 +194,12 @@ impl AckQueue {
         while let Some(receipts) = self.queue.front_mut().filter(|_| left > 0) {
             let weight = if receipts.are_bundled() { 1 } else { Self::BUNDLED_BURST / Self::DIRECT_BURST };
             let Acks { drafts, keys, runs } = &mut receipts.acks;
+            if !std::mem::replace(&mut self.is_sealed, true) {
+                nordlicht_cipher::seal_all(drafts, keys);
+            }
             while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
                 let count = run.len().min(Self::BUNDLED_BURST / weight);
-                let frames = &mut drafts[run.start..][..count];
-                nordlicht_cipher::seal_all(frames, &keys[run.start..][..count]);
-                replies.acknowledge(receipts.sources[*source as usize], frames);
+                replies.acknowledge(receipts.sources[*source as usize], &drafts[run.start..][..count]);
                 (run.start, left) = (run.start + count, left.saturating_sub(count * weight));
                 self.sent += usize::from(run.start == run.end);
             }
@@ -209,7 +212,7 @@ impl AckQueue {
                     self.spare.push(std::mem::take(&mut receipts.acks));
                 }
                 self.queue.pop_front();
-                self.sent = 0;
+                (self.sent, self.is_sealed) = (0, false);
             }
         }
         has_any

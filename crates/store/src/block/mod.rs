@@ -19,7 +19,7 @@ pub use cell::Cell;
 pub use encode::Encoder;
 use nordlicht_wire::{FeederId, SeatId, Window};
 use packed::Unpacker;
-pub use plane::Plane;
+pub use plane::{Plane, seats_of};
 use varint::Input;
 
 use crate::{Row, Span, legacy};
