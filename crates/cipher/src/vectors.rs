@@ -23,6 +23,16 @@ const FIBONACCI: [u8; 2 * BLOCK] = {
     bytes
 };
 
+/// The mask of a body starts so many bytes before the first zero as the body is long.
+const MASKS: [u8; 2 * MAX_BODY] = {
+    let mut bytes = [0; 2 * MAX_BODY];
+    let mut at = 0;
+    while at < MAX_BODY {
+        (bytes[at], at) = (0xFF, at + 1);
+    }
+    bytes
+};
+
 #[inline(always)]
 fn block(bytes: &[u8], at: usize) -> &[u8; BLOCK] {
     bytes[at..].first_chunk().expect("a tag follows the body")
@@ -73,9 +83,8 @@ macro_rules! cipher {
             keys: &[impl Borrow<Key>; KEYS],
         ) -> [Vector; 3] {
             let len = N - HEADER - TAG;
-            let mut mask = [0; MAX_BODY];
-            mask[..len].fill(0xFF);
-            let masks = [repeat(token, &mask, 0), repeat(token, &mask, BLOCK)];
+            let masks =
+                [repeat(token, &MASKS, MAX_BODY - len), repeat(token, &MASKS, MAX_BODY - len + BLOCK)];
             let (c0, c1) = (repeat(token, &FIBONACCI, 0), repeat(token, &FIBONACCI, BLOCK));
             let mut blocks = [_mm_setzero_si128(); KEYS];
             for (loaded, key) in blocks.iter_mut().zip(keys) {

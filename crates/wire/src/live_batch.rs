@@ -44,8 +44,6 @@ impl LiveBatch {
         Some((frame, count))
     }
 
-    /// Not inlined, for the same reason as [`Reading::open`].
-    #[inline(never)]
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
         let (frame, mut body) = (sized(Kind::LiveBatch, frame)?, [[0; VALUES]; Self::MAX]);
         let (newest, count) = (Self::newest_of(frame), Self::count_of(frame));

@@ -139,12 +139,22 @@ impl Values {
 
     #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'_>) -> Self {
-        let of = |bits: u64| Self::new((bits >> 16) as i32 >> 8, bits as u16, State((bits >> 16) as u8));
         let bits = reader.uint::<6>();
-        if of(bits).is_valid() {
-            return of(bits);
-        }
-        Some(of(bits ^ Self::CARRIED).carried()).filter(Self::is_valid).unwrap_or(of(bits))
+        Self::valid(bits).unwrap_or(Self::measured(bits))
+    }
+
+    #[inline(always)]
+    fn measured(bits: u64) -> Self {
+        Self::new((bits >> 16) as i32 >> 8, bits as u16, State((bits >> 16) as u8))
+    }
+
+    /// Every valid frequency has its highest bit set, unless it is carried.
+    #[inline(always)]
+    fn valid(bits: u64) -> Option<Self> {
+        let is_carried = bits & 1 << 15 == 0;
+        let plain = if is_carried { bits ^ Self::CARRIED } else { bits };
+        let values = Self { is_carried, ..Self::measured(plain) };
+        values.is_valid().then_some(values)
     }
 
     /// What a reading with these values adds to an ack's fingerprint.
@@ -281,24 +291,23 @@ impl Reading {
         ReadingHead::read(frame)
     }
 
-    /// Not inlined, so that a gateway's hot loop is the only caller of its copy of the cipher, and gets that inlined.
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let frame = sized(Kind::Reading, frame)?;
-        Ok(Self { head: ReadingHead::read(frame), values: Self::open_values(frame, key)? })
-    }
-
-    /// Authenticates a frame that is known to be a reading, and gives its values.
-    #[inline(always)]
-    pub fn open_values(frame: &[u8; Self::LEN], key: &Key) -> Result<Values, Rejected> {
+        let frame = sized::<{ Self::LEN }>(Kind::Reading, frame)?;
         let mut body = [0; Self::BODY];
         open_body(key, frame, &mut body)?;
-        Ok(Self::values_in(&body))
+        Ok(Self { head: ReadingHead::read(frame), values: Self::values_in(&body) })
     }
 
     /// The values in an opened body.
     #[inline(always)]
     pub fn values_in(body: &[u8; Self::BODY]) -> Values {
         Values::read(&mut Reader(body))
+    }
+
+    /// The same if they are valid.
+    #[inline(always)]
+    pub fn valid_values_in(body: &[u8; Self::BODY]) -> Option<Values> {
+        Values::valid(Reader(body).uint::<{ Self::BODY }>())
     }
 }
 

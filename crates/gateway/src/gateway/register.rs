@@ -44,12 +44,11 @@ impl Gateway {
         let Some((_, roster)) = self.view.as_ref().filter(|_| asked <= now) else { return };
         self.live.requests.on_answered(asked, relay);
         for (place, excerpt) in excerpts.iter().enumerate() {
-            // A feeder, its words and their seats are far apart, and none is in a cache.
+            // Neither a feeder nor its seats are in a cache.
             if let Some(later) = excerpts.get(place + 2) {
                 self.feeders.get(later.feeder).and_then(|it| it.role.taking()).inspect(|it| {
                     prefetch_all(&it.intake.headrooms);
                 });
-                prefetch_all(&later.words[..later.words.len().min(64)]);
             }
             if let Some(next) = excerpts.get(place + 1) {
                 self.feeders.taking(next.feeder).inspect(|it| it.intake.headrooms.warm_excerpt(next));

@@ -9,7 +9,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_wire::{Batch, HEADER, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS};
 
-use super::sieve::{Frame, Sieve, head};
+use super::sieve::{Frame, Fresh, Sieve, head};
 use super::slot::Known;
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
@@ -18,8 +18,8 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
-/// So many frames are opened together, while the seats of the next so many are loaded.
-const GROUP: usize = LOOK_AHEAD;
+/// So many frames are opened together. With more, the hints for later seats would come in bursts that a processor drops.
+const GROUP: usize = 8;
 
 /// A run while it is taken.
 struct Taking<'a> {
@@ -174,12 +174,12 @@ impl Intake {
                     let seat_state = self.seat_states.get(head(frame).seat.index as usize);
                     seat_state.is_some_and(|it| Reading::open(*frame, &it.key).is_ok())
                 };
-                match sieve.fresh.iter().map(at).find(is_authentic) {
+                match sieve.fresh.iter().map(|it| at(&it.place)).find(is_authentic) {
                     Some(frame) => {
                         context.ledger.claims(&head(frame), self.seat_states.len(), true);
                         self.take_fresh(frames, sieve, taking, context);
                     }
-                    None => sieve.unusual.extend(&sieve.fresh),
+                    None => sieve.unusual.extend(sieve.fresh.iter().map(|it| it.place)),
                 }
             }
         }
@@ -204,23 +204,24 @@ impl Intake {
         taking: &Taking<'_>,
         context: &mut Context<'_>,
     ) -> bool {
-        let at = |place: &u16| &frames[usize::from(*place)];
-        let first = (&head(at(&fresh[0])), Known::UsualTime);
+        let frame_of = |fresh: &Fresh| &frames[usize::from(fresh.place)];
+        let first = (&head(frame_of(&fresh[0])), Known::UsualTime);
         let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
-            let mut later = fresh.chunks(GROUP);
-            later.next().unwrap_or_default().iter().for_each(|it| slot.warm(head(at(it)).seat.index));
-            let (mut sealed, mut bodies) = ([at(&fresh[0]); GROUP], [None; GROUP]);
-            for places in fresh.chunks(GROUP) {
-                let mut keys = [slot.key(0); GROUP];
-                for ((place, frame), key) in places.iter().zip(&mut sealed).zip(&mut keys) {
-                    (*frame, *key) = (at(place), slot.key(head(at(place)).seat.index));
+            let (soon, later) = fresh.split_at(fresh.len().min(LOOK_AHEAD));
+            soon.iter().for_each(|it| slot.warm(it.sample.seat));
+            let (mut later, mut bodies) = (later.chunks(GROUP), [None; GROUP]);
+            for group in fresh.chunks(GROUP) {
+                let (mut sealed, mut keys) = ([frame_of(&group[0]); GROUP], [slot.key(0); GROUP]);
+                for ((fresh, frame), key) in group.iter().zip(&mut sealed).zip(&mut keys) {
+                    (*frame, *key) = (frame_of(fresh), slot.key(fresh.sample.seat));
                 }
-                later.next().unwrap_or_default().iter().for_each(|it| slot.warm(head(at(it)).seat.index));
-                let count = places.len();
+                later.next().unwrap_or_default().iter().for_each(|it| slot.warm(it.sample.seat));
+                let count = group.len();
                 nordlicht_cipher::open_all(&sealed[..count], &keys[..count], &mut bodies[..count]);
-                for ((place, frame), body) in places.iter().zip(&sealed).zip(&bodies) {
-                    if !body.is_some_and(|body| slot.accept(&head(frame), Reading::values_in(&body))) {
-                        unusual.push(*place);
+                for (fresh, body) in group.iter().zip(&bodies) {
+                    let values = body.as_ref().and_then(Reading::valid_values_in);
+                    if !values.is_some_and(|values| slot.accept_valid(fresh.sample, values)) {
+                        unusual.push(fresh.place);
                     }
                 }
             }
@@ -237,8 +238,8 @@ impl Intake {
             |head: &ReadingHead| head.window() == first.window() && taking.usual_ms.contains(&head.time_ms);
         let taken =
             self.fill_slot((first, Known::UsualTime), (taking.source, taking.sender), context, |slot| {
-                for Reading { head, values } in readings.iter().take(Paired::MOST) {
-                    if !is_usual(head) || !slot.accept(head, *values) {
+                for reading in readings.iter().take(Paired::MOST) {
+                    if !is_usual(&reading.head) || !slot.accept(reading) {
                         break;
                     }
                 }
@@ -350,9 +351,7 @@ impl Intake {
         }
         let is_new = matches!(sort, Sort::Live | Sort::Old);
         let (first, from) = ((&reading.head, Known::Admitted), (taking.source, taking.sender));
-        if is_new
-            && self.fill_slot(first, from, context, |it| _ = it.accept(first.0, reading.values)) == Some(1)
-        {
+        if is_new && self.fill_slot(first, from, context, |it| _ = it.accept(reading)) == Some(1) {
             context.worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         } else {
             let sort = if is_new { Sort::Unwanted(Verdict::Refused(Refusal::Invalid)) } else { sort };

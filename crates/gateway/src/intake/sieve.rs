@@ -7,15 +7,23 @@ use std::ops::Range;
 
 use nordlicht_wire::{Reading, ReadingHead};
 
+use super::slot::Sample;
 use crate::feeder::Ledger;
 
 pub type Frame = [u8; Reading::LEN];
 
+/// A reading of the current slot, whose seat has none for it yet.
+#[derive(Clone, Copy)]
+#[repr(align(8))]
+pub struct Fresh {
+    pub sample: Sample,
+    pub place: u16,
+}
+
 /// Each list has places in the train, in their order.
 #[derive(Default)]
 pub struct Sieve {
-    /// Readings of the current slot whose seats have none for it yet.
-    pub fresh: Vec<u16>,
+    pub fresh: Vec<Fresh>,
     pub reports: Vec<u16>,
     /// Readings that are not live, or whose slot is taken.
     pub unusual: Vec<u16>,
@@ -48,6 +56,7 @@ impl Sieve {
             let start_ms = first.window().start_ms() + u64::from(first.slot() * interval.ms());
             start_ms.max(usual_ms.start)..usual_ms.end.min(start_ms + u64::from(interval.ms()))
         });
+        let window_ms = first.map_or(0, |first| first.window().start_ms());
         let (taken, mut last_seat) = (first.map_or(&[][..], |first| ledger.taken(&first)), u32::MAX);
         for &place in &places {
             let frame = &frames[usize::from(place)];
@@ -58,7 +67,7 @@ impl Sieve {
                 if is_taken || std::mem::replace(&mut last_seat, seat) == seat {
                     unusual.push(place);
                 } else {
-                    fresh.push(place);
+                    fresh.push(Fresh { sample: Sample::of(&head(frame), window_ms), place });
                 }
             } else if !Reading::is_one(frame) {
                 reports.push(place);

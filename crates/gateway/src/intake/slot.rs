@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::{Cell, Row};
-use nordlicht_wire::{Interval, Key, MAX_AHEAD_MS, ReadingHead, SeatId, Values, Window};
+use nordlicht_wire::{Key, MAX_AHEAD_MS, Reading, ReadingHead, SeatId, Values, Window};
 
 use super::acks::{LiveBit, Note, note};
 use super::{Context, Intake, LOOK_AHEAD, SeatState, Sender};
 use crate::feeder::Claims;
-use crate::live::{Latest, Paired};
+use crate::live::{Latest, MAX_SEATS, Paired};
 
 /// What is known of readings before they are taken.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,10 +21,28 @@ pub enum Known {
     Admitted,
 }
 
+/// What a reading's header says beyond its slot.
+#[derive(Clone, Copy)]
+#[repr(C, packed(2))]
+pub struct Sample {
+    pub seat: SeatId,
+    offset_ms: u8,
+    report: u8,
+}
+
+impl Sample {
+    /// Its window starts at `window_ms`.
+    #[inline(always)]
+    pub fn of(head: &ReadingHead, window_ms: u64) -> Self {
+        Self { seat: head.seat.index, offset_ms: (head.time_ms - window_ms) as u8, report: head.report }
+    }
+}
+
 /// One slot of one window, for up to [`Paired::MOST`] readings at one interval from one source.
 pub struct Slot<'a> {
+    first: ReadingHead,
     window: Window,
-    interval: Interval,
+    window_ms: u64,
     known: Known,
     takes_carried: bool,
     live: LiveBit,
@@ -54,8 +72,9 @@ impl Intake {
         let (window, interval, seats) = (first.window(), first.interval, self.seat_states.len());
         let mut slot = Slot {
             claims: ledger.claims(first, seats, known == Known::Admitted)?,
+            first: *first,
             window,
-            interval,
+            window_ms: window.start_ms(),
             known,
             takes_carried: *takes_carried,
             live: LiveBit::of(self.first, first),
@@ -93,25 +112,31 @@ impl Slot<'_> {
         self.seat_states.get(seat as usize).map_or(&Key([0; _]), |it| &it.key)
     }
 
-    /// Takes an authentic reading of this slot. False if it is invalid, its seat has one already, or its seat has another
-    /// interval in this window.
+    /// Takes an authentic reading of this slot. False if it is invalid, or as with [`Self::accept_valid`].
     #[inline(always)]
-    pub fn accept(&mut self, head: &ReadingHead, values: Values) -> bool {
-        let Self { window, interval, live: LiveBit { dense, bit }, source, .. } = *self;
-        let seat = head.seat.index;
+    pub fn accept(&mut self, Reading { head, values }: &Reading) -> bool {
+        values.is_valid() && self.accept_valid(Sample::of(head, self.window_ms), *values)
+    }
+
+    /// False if the seat has a reading for this slot already, or has another interval in this window.
+    #[inline(always)]
+    pub fn accept_valid(&mut self, Sample { seat, offset_ms, report }: Sample, values: Values) -> bool {
+        let Self { first, window, live: LiveBit { dense, bit }, source, .. } = *self;
+        let (seat, interval) = (seat % MAX_SEATS, first.interval);
         let Some(seat_state) = self.seat_states.get_mut(seat as usize) else { return false };
         if !self.claims.is_free(seat) || seat_state.ends && self.known == Known::UsualTime {
             return false;
         }
-        if !values.is_valid() || values.is_carried && !self.takes_carried {
+        if values.is_carried && !self.takes_carried {
             return false;
         }
 
         self.claims.claim(seat);
-        let row = Row { window, seat, offset_ms: (head.time_ms - window.start_ms()) as u8, interval, values };
+        let row = Row { window, seat, offset_ms, interval, values };
         prefetch_at(&self.cells, self.cells.len() + 2 * LOOK_AHEAD);
         self.cells.push(row.into());
-        self.paired.set(self.count, self.latest[seat as usize].on_reading(head, &values, self.latest_ms));
+        let head = ReadingHead { time_ms: self.window_ms + u64::from(offset_ms), report, ..first };
+        self.paired.set(self.count, self.latest[seat as usize].on_reading(&head, &values, self.latest_ms));
         self.count += 1;
         // Each of two devices with one id must get only the acks of its own readings.
         let is_alone = (seat_state.slots == 0) | (seat_state.dense == dense) & (seat_state.source == source)

@@ -173,7 +173,7 @@ impl Register {
     }
 
     /// Starts loading what [`Self::on_words`] will need.
-    pub fn warm(&self, words: &[Word]) {
+    pub fn warm(&self, words: &Words) {
         for seat in words.iter().map(|word| word.entry.seat as usize) {
             self.seats.get(seat).inspect(|it| prefetch_all(*it));
             prefetch_at(&self.wanted, seat);
