@@ -2,7 +2,7 @@
 
 use nordlicht_wire::Class;
 
-use crate::model::{DEVICES, Feeder, Make, Mishap, Outage, Region, USUAL, make};
+use crate::model::{ALWAYS, DEVICES, Feeder, Make, Mishap, Outage, Region, USUAL, make};
 
 pub const FROM_S: f64 = 15.0;
 
@@ -164,4 +164,30 @@ fn nor_for_deaf_devices_without_baselines() {
     let silent = Make { says: None, ..make(Class::Battery, DEVICES, 5000.0, 5000.0) };
     let peak = peak_after_deaf_restart(&[silent], -1000);
     assert!(peak < 1.03, "deaf batteries without a report return to {peak:.2} times the limit");
+}
+
+/// A quarter of the devices are back first, and the last load before a stall shows only those obey. A fifth never do.
+#[test]
+fn relief_stays_within_the_other_limit_if_loads_stall_while_devices_return_to_new_relays() {
+    let makes = [250, 550, 200].map(|count| make(Class::Battery, count, 4000.0, 4000.0));
+    let mishaps = vec![(2, Mishap::Deaf, ALWAYS)];
+    let feeder = Feeder { demand_w: vec![(0.0, -2e6)], mishaps, ..Feeder::of(&makes) };
+    for (apart_s, late_s) in [(0.7, 0.0), (1.0, 0.5), (1.6, 0.0)] {
+        for from_s in (5..25).map(|step| FROM_S + 0.2 * f64::from(step)) {
+            let region = Region {
+                limit_w: 1e6,
+                relays_dead: (FROM_S..FROM_S + 1.0, apart_s),
+                late_s: [late_s; 2],
+                cut: [from_s..from_s + 2.0, from_s..from_s + 2.0],
+                ..Region::of(vec![feeder.clone()])
+            };
+            let trace = region.run(28.0);
+            let high = trace.span(FROM_S..28.0, |it| it.loads[0]).1;
+            let (last, _) = trace.span(27.0..28.0, |it| it.loads[0]);
+            assert!(
+                high < 1.0 && last > -1.0,
+                "{apart_s} s apart, from {from_s} s: {high:.2}, then {last:.2}"
+            );
+        }
+    }
 }

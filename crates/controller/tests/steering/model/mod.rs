@@ -233,6 +233,8 @@ pub struct Region {
     pub outage: (Outage, Range<f64>),
     /// When the relays and controllers start afresh together. Each make then greets so much later than the one before.
     pub all_restart: Option<(f64, f64)>,
+    /// When the relays are dead, and the controllers run on. Each make then greets so much later than the one before.
+    pub relays_dead: (Range<f64>, f64),
     /// The life of a ticket.
     pub ticket_s: f64,
 }
@@ -258,6 +260,7 @@ impl Region {
             restarts: Vec::new(),
             outage: (Outage::Idle, NEVER),
             all_restart: None,
+            relays_dead: (NEVER, 0.0),
             apart: NEVER,
             ticket_s: 60.0,
         }
