@@ -62,6 +62,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [One committed folder for each node](committed-folders.md)
 - [No count falls silently](no-count-falls.md)
 - [A folder that went back, with no witness](unwitnessed-setback.md)
+- [The aggregators keep memos too](aggregators-keep-memos.md)
 
 ## Windows and the API
 

@@ -9,8 +9,8 @@ The promise: each acked reading counts once, under its own device, or lies in a 
 |---|---|
 | [A refused gateway's readings reach an export, under another device](bugs/refused-gateway-serves-export.md) | Fixed |
 | [A restore in the middle of a roll frees a seat](bugs/restore-in-roll-frees-seat.md) | Fixed |
-| [A restore undoes a revocation that no surviving gateway has saved](bugs/unsaved-revocation-is-undone.md) | Open. The messages no longer deny it |
-| [Disks that are mounted late after a restore are refused](bugs/late-mount-after-restore-is-refused.md) | Open |
+| [A restore undoes a revocation that no surviving gateway has saved](bugs/unsaved-revocation-is-undone.md) | Fixed |
+| [Disks that are mounted late after a restore are refused](bugs/late-mount-after-restore-is-refused.md) | Fixed |
 
 Three of them came from asking where "two gateways had the roster of each acked reading" is false. No random scenario found any.
 

@@ -53,7 +53,7 @@ An aggregator's folder can be spared if all other keepers of its regions are wit
 - The rule holds from format 6. While a cluster is half upgraded, a gateway of this release saves in a bare mount point, without the interim folder of 0.5. A roll restarts one at a time, so the partner has those readings.
 - A folder that is emptied or overwritten in place keeps its identity. Nothing is hidden then, and the catalogue's check of the log names what is gone. The drills empty folders in this way.
 - A coordinator that is cut off from the majority may give a first map to a folder that was given up during the cut. The node counts as down for the majority, and its partner has what it acks.
-- A restore brings back the backup's folders. A folder that was given up in the undone time passes for the node's own, like any old snapshot.
+- A restore brings back the backup's folders, unless [an aggregator's memo](aggregators-keep-memos.md) has a gateway's later one. Any other folder that was given up in the undone time passes for the node's own, like any old snapshot.
 
 **The upgrade** was played once, with `audit/roll` from 0.5.1 on a crowded machine, with an unoptimised build and 3,000 devices. The run was void and is no pass: aggregators flapped after later restarts, and windows stayed stale.
 It was safe, all 5,190,017 readings were acked, and no node counted as down when format 6 began.

@@ -66,7 +66,7 @@ The hot path, which was not timed, is unchanged for owners, but for one comparis
 ## Left
 
 - While two gateways are missing after a restore, nothing is saved until they return or are removed.
-- An enrolment is confirmed before gateways have saved it. If every server fails in those tenths of a second, a restore undoes it. No reading was acked under it.
+- A restore undoes an enrolment that no surviving gateway has saved, and [says so](bugs/unsaved-revocation-is-undone.md).
 - If all coordinators die between a feeder's two gateways fetching a table, that feeder's commits are refused while they hold a new device's reading.
 - An archive that was not asked, and later turns out to have more enrolments, has its files taken over, and the time stays `stale` for those feeders. An export with `--allow-missing` warns that rows may be another device's.
 - A gateway whose file `roster` is damaged passes for one of 0.5, and is not refused.

@@ -13,6 +13,8 @@ If not, the log counts as lost for the undone time (`Change::WentBack`), and two
 **Weighed:** folder ids in the memos. A whole copy on a new disk has another id, so moving two gateways in a restore would have named a loss. Runs also catch a snapshot with the same id, if the gateway has restarted since.
 Refusing the old folder instead would save the readings if the other one can still be mounted, but the memo may come after the gateway has been admitted.
 
-**Left:** no memo tells, if every gateway that has saved one since is also gone or back on an old folder. Then only the [aggregators' counts](../no-count-falls.md) show the loss. The loss is not withdrawn if the later folder returns.
+The aggregators [now keep memos too](../aggregators-keep-memos.md), and those are heard first, so the old folder is refused unless the later one can be spared.
+
+**Left:** no memo tells, if every node that has saved one since is also gone or back on an old folder. Then only the [aggregators' counts](../no-count-falls.md) show the loss. The loss is not withdrawn if the later folder returns.
 
 **Tests:** `a_gateway_that_is_back_on_the_backups_folder_does_not_pass_for_whole`, and the kept seeds beside it.

@@ -1,18 +1,24 @@
 # unsaved-revocation-is-undone
 
-**Open. Found by** the [outside checks of 0.6](../checks-of-0.6-saved.md).
+**Fixed. Found by** the [outside checks of 0.6](../checks-of-0.6-saved.md).
 
-**Shows:** a restore undoes an enrolment that no surviving gateway has saved, and nothing says that there was one. A revoked device gets acks and commands again. There are two ways, without an archive:
+**Showed:** a restore undid an enrolment that no surviving gateway had saved, and nothing said that there was one. A revoked device got acks and commands again. There were two ways, without an archive:
 
-- One gateway of three is down at the revocation, and the other two lose their disks with the coordinators. Their readings are named as lost, and the revocation is not named.
-- The revocation is forced while every gateway is down. Without `--force`, and with a crash just after `Done`, it did not show in one run each.
+- One gateway of three is down at the revocation, and the other two lose their disks with the coordinators.
+- The revocation is forced while every gateway is down.
 
-**Cause:** any one offer passes for whole. The coordinators can't tell whether its gateway ran until the failure.
+**Cause:** any one offer passed for whole, and the reply to an enrolment waited for no disk but the coordinators'.
 
-**Ways out:** for the first, find `NoRoster` whenever `lacks_a_pair` holds and the archive is not the source. Most of that time is in a possible loss anyway. But its advice, to repeat every enrolment, would be wrong
-in the usual case, so it needs a finding of its own. For the second, let `Done` say that no gateway has saved the change. Waiting with `Done` until two gateways have saved it doesn't end the first, where two had.
+**Fix:** no restore can bring back what no disk has. But none undoes it in silence any more:
 
-**Done so far:** the audit log said "orders are undone, but no enrolment". It, `status`, the console and the preview of `resume` now say that only saved enrolments are kept, and the manual says which to repeat.
-The preview had still told the operator to repeat every enrolment, which lets an old move undo a newer one.
+| Part | Says |
+|---|---|
+| The reply waits until two gateways have saved the roster | Otherwise `NOT YET SAVED`, and `saved: false` |
+| [An aggregator's memo](../aggregators-keep-memos.md) knows of more changes than the recovered roster has | `NO DISK HAD THE LAST ROSTER`. That time stays `stale`, and enrolments need force until the resume |
+| No memo tells, but two gateways' disks are missing | `ENROLMENTS MAY BE UNDONE`, and that time is `stale` until the resume |
 
-**Test:** the case of this name plays the first way.
+In the last row a revocation and none leave the same disks, so both get the mark. The fleet stays stopped until the operator has seen it. A revoked device does get acks meanwhile.
+
+**Weighed:** refusing an enrolment without two gateways. A stolen device must be revocable while they are down, and a new cluster gets its devices before they run.
+
+**Tests:** the case of this name and `forced-revocation-passes-for-saved`; `an_aggregators_memo_shows_that_an_unsaved_enrolment_is_undone_however_late_it_comes`; and `without_two_gateways_disks_the_roster_is_unsure_until_the_resume`, which plays both worlds.

@@ -5,7 +5,11 @@ a second between the two.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from harness import Deployment
+from harness.api import call
 from harness.procedures import back_up, restore
 from harness.tools import attempt
 
@@ -24,9 +28,7 @@ def restore_refuses_repeated_enrolments(stage: Stage) -> Wrong | None:
         large.write_text("device,feeder,region\n" + "".join(rows))
         small.write_text(f"device,feeder\n{100 + turn},0\n")
         files += [large, small]
-        since = cluster.send_enrolment(large)
-        time.sleep(stage.control)
-        if share_a_window := cluster.send_enrolment(small) == since:
+        if share_a_window := send_both(cluster, large, small, pause=stage.control):
             break
     need(share_a_window or stage.control, "no two enrolments hold from the same window")
     fleet.collect(25)
@@ -38,3 +40,22 @@ def restore_refuses_repeated_enrolments(stage: Stage) -> Wrong | None:
             need("a restore has undone" in said, said)
             return verdict(False, f"sent in the same order, {file.name} gets: {said.partition('.csv: ')[2]}")
     return None
+
+
+def send_both(cluster: Deployment, large: Path, small: Path, pause: float) -> bool:
+    """Whether both hold from one window. A reply waits for the gateways' disks, so the second file goes before it."""
+
+    def send(file: Path, api: str) -> int:
+        reply = call(cluster, "/v1/enrolment?force=true", file.read_bytes(), {"Content-Type": "text/csv"}, api)[1]
+        return int(reply["from"])
+
+    def logged() -> int:
+        return len(cluster.get("/v1/audit")["entries"])
+
+    before, (one, other) = logged(), cluster.apis.values()
+    with ThreadPoolExecutor() as threads:
+        first = threads.submit(send, large, one)
+        while logged() == before and not first.done():
+            time.sleep(0.02)
+        time.sleep(pause)
+        return send(small, other) == first.result()

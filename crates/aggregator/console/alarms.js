@@ -78,7 +78,7 @@ export class Alarms {
     if (status.restored_to)
       this.#raise(
         "grave",
-        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders${status.roster_lost ? ", enrolments, revocations" : ""} and changes of nodes are undone. Repeat them before you resume. Enrolments are kept only if a surviving gateway or the archive has them.`,
+        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders${status.roster_lost ? ", enrolments, revocations" : ""} and changes of nodes are undone. Repeat them before you resume.${status.roster_unsure ? " ENROLMENTS MAY BE UNDONE too: check that the last ones hold." : ""}`,
       );
     if (status.roster_recovery)
       this.#raise("grave", `NO READING IS SAVED until the roster is recovered: ${status.roster_recovery}.`);

@@ -109,6 +109,7 @@ interface Status {
   restored_to: number | null;
   roster_recovery: string | null;
   roster_lost: boolean;
+  roster_unsure: boolean;
   emergency_stop: boolean;
   settings_stale: boolean;
   losses: { at: number; feeders: number[]; possible: boolean; contested: boolean }[];

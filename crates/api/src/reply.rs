@@ -707,9 +707,12 @@ pub struct Status {
     /// While the roster is being recovered after a restore, and so no reading is saved: what that waits for, in words.
     #[serde(default)]
     pub roster_recovery: Option<String>,
-    /// With `restored_to`: no disk had a roster, so later enrolments and revocations of devices are undone too.
+    /// With `restored_to`: no disk had the last roster, so later enrolments and revocations of devices are undone too.
     #[serde(default)]
     pub roster_lost: bool,
+    /// With `restored_to`: they may be, since two gateways' disks are missing or may have gone back.
+    #[serde(default)]
+    pub roster_unsure: bool,
     /// The gateways that serve nothing, since their disks have enrolments that the cluster lacks.
     #[serde(default)]
     pub foreign_rosters: Vec<String>,
@@ -983,6 +986,9 @@ pub struct Enrolled {
     pub revoked: u32,
     /// Rows that asked for what was already so.
     pub unchanged: u32,
+    /// Two gateways have saved the changes. Otherwise a restore undoes them, until the gateways have.
+    #[serde(default)]
+    pub saved: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

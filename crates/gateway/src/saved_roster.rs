@@ -67,6 +67,11 @@ impl SavedRoster {
         self.is_of == Some(version)
     }
 
+    /// The last such version, or 0.
+    pub fn version(&self) -> u64 {
+        self.is_of.unwrap_or(0)
+    }
+
     /// The `newest` roster's counts with the saved tables, or with none unless those fit. It is a new `Arc` after each change.
     pub fn in_use(&mut self, newest: &Roster) -> &Arc<Roster> {
         let saved = self.saved.as_ref().filter(|_| self.standing == Standing::Fits);

@@ -298,11 +298,13 @@ impl Command {
                 let bytes =
                     std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
                 let sent = cluster.client()?.post(&format!("/v1/enrolment{force}"), "text/csv", &bytes);
-                let Enrolled { from, enrolled, moved, revoked, unchanged } =
+                let Enrolled { from, enrolled, moved, revoked, unchanged, saved } =
                     sent.with_context(|| file.display().to_string())?;
                 let counts =
                     format!("{enrolled} enrolled, {moved} moved, {revoked} revoked, {unchanged} unchanged");
-                format!("{counts}, from {}.", moment::text(from))
+                let unsaved =
+                    "\nNOT YET SAVED by two gateways, so a restore may undo it. They save it once they run.";
+                format!("{counts}, from {}.{}", moment::text(from), if saved { "" } else { unsaved })
             }
             Self::Node(node) => node.run()?,
         })

@@ -95,8 +95,7 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.restored_to.map(|time| {
         format!(
             "RESTORED FROM A BACKUP that ends at {}. Later orders and changes of nodes are undone, and revocations \
-             of tokens may be. Repeat them before you resume. Enrolments are kept only if a surviving gateway or \
-             the archive has them. If nobody has restored it, the coordinators' logs may have gone back to \
+             of tokens may be. Repeat them before you resume. If nobody has restored it, the coordinators' logs may have gone back to \
              that time.",
             nordlicht_api::moment::text(time)
         )
@@ -109,7 +108,14 @@ pub fn render(status: &Status) -> String {
     );
     if status.roster_lost {
         lines.push(
-            "NO DISK HAD A ROSTER, so later enrolments and revocations of devices are undone too. Repeat them in their order."
+            "NO DISK HAD THE LAST ROSTER, so later enrolments and revocations of devices are undone too. Repeat them in their order."
+                .to_owned(),
+        );
+    }
+    if status.roster_unsure {
+        lines.push(
+            "ENROLMENTS MAY BE UNDONE, since two gateways' disks are missing or may have gone back. Check that the last \
+             enrolments and revocations hold, and repeat only those that don't."
                 .to_owned(),
         );
     }

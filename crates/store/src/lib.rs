@@ -8,6 +8,7 @@ mod count;
 mod legacy;
 mod location;
 mod log;
+pub mod memos;
 pub mod past;
 mod row;
 mod sealed;

@@ -31,7 +31,9 @@ pub use files::{FileError, HistoryStore, RegionFiles, file_name, parse_file_name
 pub use mirror::Mirror;
 use nordlicht_core::message::history::{Absences, FilesMessage, HistoryMessage};
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
+use nordlicht_core::message::sealed::{Memo, SealedMessage};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
+use nordlicht_store::memos;
 use nordlicht_wire::RegionId;
 use region::RegionHistory;
 pub use region::Retention;
@@ -146,6 +148,9 @@ impl HistoryWriter {
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
+        if let (Role::Coordinator, HistoryMessage::KeepMemo(memo)) = (from.role, &message) {
+            return out.send(from, Message::Sealed(self.keep_memo(memo.as_ref())));
+        }
         let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) else { return };
         match (from.role, message) {
             (Role::Aggregator, HistoryMessage::Files(id, message)) => {
@@ -172,6 +177,13 @@ impl HistoryWriter {
             }
             _ => {}
         }
+    }
+
+    /// Without an assignment the folder may not be this node's, so nothing is saved.
+    fn keep_memo(&self, memo: Option<&Memo>) -> SealedMessage {
+        let disk = &*self.store.disk;
+        let saved = memo.filter(|_| self.assignment.is_some()).and_then(|memo| memos::save(disk, memo).ok());
+        SealedMessage::Memos { saved, all: memos::load(disk).unwrap_or_default() }
     }
 
     /// Does a bounded piece of work, and returns whether more is waiting.

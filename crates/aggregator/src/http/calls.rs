@@ -154,8 +154,12 @@ impl<const ROLE: usize> Caller<ROLE> {
 
     /// Waits a little for such a view, so that the caller's next request sees its own order.
     pub async fn see(&self, shows: impl Fn(&View) -> bool) {
+        self.see_within(VIEW_PATIENCE, shows).await
+    }
+
+    pub async fn see_within(&self, patience: Duration, shows: impl Fn(&View) -> bool) {
         let mut views = self.api.views.clone();
-        _ = timeout(VIEW_PATIENCE, views.wait_for(|view| view.as_deref().is_some_and(&shows))).await;
+        _ = timeout(patience, views.wait_for(|view| view.as_deref().is_some_and(&shows))).await;
     }
 
     /// Asks one coordinator after another, until one has an answer or `patience` is over.

@@ -8,22 +8,28 @@ use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use futures_util::TryStreamExt;
 use nordlicht_api::reply::Enrolled;
+use nordlicht_core::Role;
 use nordlicht_core::message::admin::{
     MAX_ROWS_PER_ENROLMENT, MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row,
 };
+use nordlicht_core::message::recovery::ROSTER_SAVED;
 use nordlicht_enrolment::BadFile;
+use nordlicht_wire::Window;
 use utoipa_axum::routes;
 
 use super::admission::ENROLMENTS;
 use super::auth::Admin;
 use super::calls::unexpected;
 use super::{Failure, Lane, Routes};
+use crate::View;
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
 /// About 16 kB.
 const FEWEST_ROWS_PER_PART: usize = 2000;
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Gateways save 4 million new devices in under a second.
+const SAVING: Duration = Duration::from_secs(5);
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(enrol))
@@ -56,10 +62,11 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let known = caller.api.view()?.roster.version;
     match send(&caller, upload, &enrolment.rows).await? {
         Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged }) => {
-            if enrolled + moved + revoked > 0 {
-                caller.see(|view| view.roster.version > known).await;
-            }
-            Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged }))
+            let since = Some(from).filter(|_| enrolled + moved + revoked > 0);
+            // The enrolment before it may count from the same window.
+            caller.see(|view| since.is_none() || view.roster.version > known).await;
+            let saved = is_saved(&caller, since).await;
+            Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged, saved }))
         }
         Ok(other) => Err(unexpected(&other)),
         Err(Refusal::BadRows { count, first }) => {
@@ -69,6 +76,22 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
         }
         Err(refusal) => Err(refusal.into()),
     }
+}
+
+/// Waits until two gateways have saved the roster with the changes from this window, so that a restore finds them.
+/// Without two that could, it waits only until this aggregator shows the changes.
+async fn is_saved(caller: &Admin, since: Option<Window>) -> bool {
+    let has_changes = |view: &View| {
+        since.is_none_or(|since| view.roster.feeders().iter().any(|roll| roll.last_change() >= since))
+    };
+    let have_two_saved = |view: &View, version: u64| {
+        let gateways = view.map.with_role(Role::Gateway);
+        let saved = gateways.filter_map(|(node, _)| view.report(node)?.gauges.get(ROSTER_SAVED));
+        saved.filter(|saved| **saved >= version as f64).count() >= 2
+    };
+    let is_saved = |view: &View| has_changes(view) && have_two_saved(view, view.roster.version);
+    caller.see_within(SAVING, |view| is_saved(view) || has_changes(view) && !have_two_saved(view, 0)).await;
+    caller.api.view().is_ok_and(|view| is_saved(&view))
 }
 
 async fn receive(body: Body) -> Result<Vec<Bytes>, Failure> {

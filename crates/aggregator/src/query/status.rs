@@ -343,6 +343,8 @@ impl View {
                 .restored_to
                 .zip(copies.catalogue())
                 .is_some_and(|(ends, it)| it.has_lost_roster(ends)),
+            roster_unsure: self.map.settings.restored_to.is_some()
+                && copies.catalogue().is_some_and(|it| it.may_have_lost_roster()),
             foreign_rosters: Vec::from_iter(
                 self.map
                     .nodes

@@ -1,8 +1,9 @@
-//! The memos that gateways keep for the coordinators, so that a restore knows what it has undone.
+//! The memos that gateways and aggregators keep for the coordinators, so that a restore knows what it has undone.
 //!
-//! A memo has what a backup can't know, and readers need: which gateways have
-//! readings, which of their disks lack nothing, what was lost, which tokens were revoked, and how far files have gone to an
-//! archive. Each history has a memo of its own, which replaces none of an earlier one. So the same backup can be restored twice.
+//! A memo has what a backup can't know, and readers need: which gateways have readings and in which folders, which of
+//! their disks lack nothing, what was lost, which tokens were revoked, how far the roster had come, and how far files have
+//! gone to an archive. Each history has a memo of its own, which replaces none of an earlier one. So the same backup can be
+//! restored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,11 +15,11 @@ use nordlicht_core::catalogue::{
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::token::has_expired;
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::{ClusterTime, NodeId, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Cluster, Command, Format, State};
+use crate::state::{Cluster, Command, Format, LastKnown, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
@@ -56,6 +57,8 @@ struct Contents {
     unproven_logs: BTreeSet<u16>,
     #[serde(default)]
     awaits_comparison: bool,
+    #[serde(default)]
+    last: LastKnown,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,20 +90,20 @@ pub struct Memos {
     /// The leader's.
     own: Option<(Memo, Contents)>,
     searched: ClusterTime,
-    /// Those that gateways have handed back.
-    told: BTreeMap<u16, Vec<(Heading, Contents)>>,
+    /// Those that nodes have handed back.
+    told: BTreeMap<NodeId, Vec<(Heading, Contents)>>,
     /// Those of all of them.
     revoked_tokens: BTreeSet<u64>,
 }
 
 impl Memos {
-    pub fn on_inventory(&mut self, gateway: u16, memos: &[Bytes]) {
+    pub fn on_told(&mut self, node: NodeId, memos: &[Bytes]) {
         let read = |bytes: &Bytes| ciborium::from_reader(crate::checksummed::body(bytes)?).ok();
-        self.told.insert(gateway, memos.iter().filter_map(read).collect());
-        self.revoked_tokens.extend(self.told[&gateway].iter().flat_map(|(_, it)| &it.revoked_tokens));
+        self.told.insert(node, memos.iter().filter_map(read).collect());
+        self.revoked_tokens.extend(self.told[&node].iter().flat_map(|(_, it)| &it.revoked_tokens));
     }
 
-    /// What a gateway is to save, if it `has` another.
+    /// What a node is to save, if it `has` another.
     pub fn due(&self, has: Option<MemoId>) -> Option<Memo> {
         self.own.as_ref().map(|(memo, ..)| memo).filter(|memo| Some(memo.id) != has).cloned()
     }
@@ -128,7 +131,14 @@ impl Memos {
         };
         let unproven =
             catalogue.disks.iter().filter(|(it, disk)| catalogue.is_unchecked(**it) || disk.log_saved == 0);
+        let folders =
+            map.with_role(Role::Gateway).filter_map(|(it, _)| Some((it.index, state.folders().of(it)?)));
         let contents = Contents {
+            last: LastKnown {
+                folders_version: state.folders().version,
+                folders: folders.collect(),
+                roster_changes: cluster.roster.changes(),
+            },
             awaits_comparison: catalogue.awaits_comparison(&(Window(0)..Window::NEVER)),
             unproven_logs: unproven.map(|(gateway, _)| *gateway).collect(),
             refilled,
@@ -166,7 +176,7 @@ impl Memos {
 
     /// Whether the gateway's memos show that nothing was left with one copy at some time since it has had this log.
     pub fn was_refilled(&self, gateway: u16, run: u64) -> bool {
-        let memos = self.told.get(&gateway).into_iter().flatten();
+        let memos = self.told.get(&Role::Gateway.node(gateway)).into_iter().flatten();
         memos.filter_map(|(_, it)| it.refilled.get(&gateway)).any(|it| LogMark::are_of_one_log(*it, run))
     }
 
@@ -175,7 +185,7 @@ impl Memos {
         let was_replaced = |gateway: u16, run: u64| {
             let is_undone =
                 |heading: &Heading| catalogue.undone().last().is_some_and(|it| heading.tells_of(it, state));
-            let memos = self.told.get(&gateway).into_iter().flatten();
+            let memos = self.told.get(&Role::Gateway.node(gateway)).into_iter().flatten();
             let mut memos =
                 memos.filter(|(heading, it)| it.founded == catalogue.founded && is_undone(heading));
             catalogue.is_unchecked(gateway)
@@ -217,6 +227,12 @@ impl Memos {
         memos
     }
 
+    /// By the newest memo of an undone time.
+    pub fn last_known(&self, state: &State, catalogue: &Catalogue) -> LastKnown {
+        let newest = self.of_undone_times(state, catalogue).into_values().next_back();
+        newest.map(|(memo, _)| memo.last.clone()).unwrap_or_default()
+    }
+
     /// Whether the last memo of any undone history says that a restore still awaited its comparison.
     pub fn was_uncompared(&self, state: &State, catalogue: &Catalogue) -> bool {
         self.of_undone_times(state, catalogue).values().any(|(memo, _)| memo.awaits_comparison)
@@ -244,9 +260,17 @@ impl Memos {
     pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
         let catalogue = &cluster.catalogue;
         let mut memos = self.of_undone_times(state, catalogue);
+        let newest = memos.keys().chain(&catalogue.recalled.memos).max().copied();
         memos.retain(|version, _| !catalogue.recalled.memos.contains(version));
         let changes = memos.into_iter().flat_map(|(version, (contents, undone))| {
-            let recalled = Change::Recalled(contents.compare(version, undone.clone(), state, cluster));
+            let mut recalled = contents.compare(version, undone.clone(), state, cluster);
+            // It has come too late for the recovery of the roster.
+            let is_late = Some(version) == newest && state.recovery().is_none();
+            if is_late && contents.last.roster_changes > cluster.roster.changes() {
+                recalled.miscount =
+                    Miscount::of_every_feeder(undone.clone(), cluster.map.settings.regions.len());
+            }
+            let recalled = Change::Recalled(recalled);
             // The time that is undone now has that of any restore in it.
             let earlier = Undone { times: Vec::new(), miscounts: contents.miscounts.clone() };
             catalogue.lacking_undone(earlier).map(Change::Undone).into_iter().chain([recalled])

@@ -6,6 +6,7 @@
 mod comparisons;
 mod gateways;
 mod inventories;
+mod keepers;
 mod memos;
 mod mending;
 pub(crate) mod missing;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use comparisons::Comparisons;
 use gateways::Gateways;
 use inventories::{Inventories, Told};
+use keepers::Keepers;
 use memos::Memos;
 use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
@@ -34,7 +36,7 @@ use retention::{LEAST_AGE, Retention};
 use sealing::Sealing;
 
 use crate::proposals::ProposalGate;
-use crate::state::{Cluster, Command, State};
+use crate::state::{Cluster, Command, Format, RecoveryAction, RecoveryStep, State};
 
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;
@@ -78,6 +80,7 @@ pub struct History {
     comparisons: Comparisons,
     inventories: Inventories,
     memos: Memos,
+    keepers: Keepers,
     /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
@@ -101,6 +104,7 @@ impl History {
             comparisons: Comparisons::default(),
             inventories: Inventories::default(),
             memos: Memos::default(),
+            keepers: Keepers::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -113,6 +117,10 @@ impl History {
 
     pub fn on_report(&mut self, now: Mono, gateway: u16, report: &GatewayReport, cluster: &Cluster) {
         self.gateways.on_report(now, gateway, report, cluster);
+    }
+
+    pub fn on_aggregator(&mut self, aggregator: u16, disk_failed: bool) {
+        self.keepers.on_report(aggregator, disk_failed);
     }
 
     pub fn on_message(&mut self, from: NodeId, message: SealedMessage, cluster: &Cluster, out: &mut Outbox) {
@@ -133,7 +141,7 @@ impl History {
                     holes,
                 },
             ) => {
-                self.memos.on_inventory(from.index, &memos);
+                self.memos.on_told(from, &memos);
                 self.inventories.on_inventory(
                     from.index,
                     Told {
@@ -159,6 +167,10 @@ impl History {
             (Role::Aggregator, SealedMessage::Comparison(comparison)) => {
                 self.comparisons.on_comparison(comparison)
             }
+            (Role::Aggregator, SealedMessage::Memos { saved, all }) => {
+                self.memos.on_told(from, &all);
+                self.keepers.on_answer(from.index, saved);
+            }
             (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
                 self.retention.uploads.on_recorded(self.next_round, version);
             }
@@ -183,6 +195,13 @@ impl History {
         if std::mem::replace(&mut self.term, term) != term {
             (self.sealing, self.repair, self.mending) = Default::default();
             self.retention.start_term();
+        }
+        if state.format >= Format::V6 {
+            self.keepers.ask(now, &self.memos, &cluster.map, out);
+        }
+        if state.awaits_folders() && self.keepers.have_answered(&cluster.map) {
+            let action = RecoveryAction::Recall(self.memos.last_known(state, &cluster.catalogue));
+            return Some(Command::Recover(RecoveryStep { basis: cluster.roster.version, at, action }.into()));
         }
         // Before the check of the gateway that has told of them, since orders wait for that.
         if let Some(command) = self.memos.undone_revocations(at, state, cluster) {

@@ -1,7 +1,7 @@
 //! Finds the gateways that are back on an earlier log after a restore.
 //!
-//! A restore undoes the commits of data folders. So a gateway that has acked readings in another folder since the backup
-//! can return on the backup's, which has all that the restored catalogue expects. Only the others' memos know better.
+//! A gateway that has acked readings in another folder since the backup can return on the backup's, if that other folder
+//! is given up. The backup's has all that the restored catalogue expects. Only the memos of other nodes know better.
 
 use nordlicht_core::catalogue::{Change, LogMark};
 use nordlicht_core::message::member::LogReport;

@@ -82,7 +82,13 @@ impl<B: Background> Coordinator<B> {
         !needs_committing(node.role)
             || self.cluster().is_some()
                 && self.is_admitted(node)
+                && !self.is_folder_unknown(node)
                 && !self.warnings.is_bound(node, &self.state)
+    }
+
+    /// After a restore, the aggregators' memos say first which folder is a gateway's own.
+    pub(super) fn is_folder_unknown(&self, node: NodeId) -> bool {
+        node.role == Role::Gateway && self.state.awaits_folders()
     }
 
     /// False if the node's last boot is known not to run on its committed folder. The node then counts as down.
@@ -121,7 +127,7 @@ impl<B: Background> Coordinator<B> {
         let mut changes = FolderChanges { basis: folders.version, ..FolderChanges::default() };
         let (mut verdicts, mut mover) = (Vec::new(), None);
         let spare = |node, since| can_spare(cluster, folders, node, &self.witnesses(now, since, cluster));
-        for (node, claim) in self.running(now, cluster) {
+        for (node, claim) in self.running(now, cluster).filter(|it| !self.is_folder_unknown(it.0)) {
             let mut tell = |verdict| verdicts.push((node, claim.boot, verdict));
             let Some(folder) = claim.folder else {
                 tell(Verdict::Waits(Wait::OldRelease));

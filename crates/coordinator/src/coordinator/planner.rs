@@ -68,6 +68,7 @@ impl Planner {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
                 } else if let (Role::Aggregator, Some(regions)) = (from.role, report.aggregator) {
+                    self.history.on_aggregator(from.index, report.disk_failed);
                     self.watch.on_aggregator(now, from, regions, report.disk_failed);
                 }
             }

@@ -234,7 +234,8 @@ impl Offers {
 impl<B: Background> Coordinator<B> {
     /// None unless a recovery is under way.
     pub(super) fn recovery_progress(&self) -> Option<Progress> {
-        Some(self.offers.progress(self.state.recovery()?, self.cluster()?))
+        let progress = self.offers.progress(self.state.recovery()?, self.cluster()?);
+        Some(if self.state.awaits_folders() { Progress::Listening } else { progress })
     }
 
     pub(super) fn on_recovery_message(
@@ -256,7 +257,9 @@ impl<B: Background> Coordinator<B> {
                 if self.state.recovery().is_none() {
                     return self.run(now, Job::TellPrint { to: from, roster }, out);
                 }
-                self.offers.gateways.insert(from, holding);
+                if !self.is_folder_unknown(from) {
+                    self.offers.gateways.insert(from, holding);
+                }
                 out.send(from, Message::Recovery(RecoveryMessage::Standing { version, print: None }));
             }
             (Role::Aggregator, RecoveryMessage::Archived(answer)) => {

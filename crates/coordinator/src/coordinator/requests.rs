@@ -272,7 +272,7 @@ impl Requests {
             )),
             Request::Order(Order::Enrol { .. }) if !precondition.force && has_lost_roster => {
                 Err(Refusal::NeedsForce(
-                    "no disk had a roster, so the enrolments since the backup are undone, and new devices could get their \
+                    "no disk had the last roster, so enrolments since the backup are undone, and new devices could get their \
                      stored readings; repeat those first, in their order"
                         .into(),
                 ))

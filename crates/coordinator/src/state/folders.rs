@@ -14,7 +14,7 @@ use nordlicht_core::{ClusterMap, NodeId, Role};
 use nordlicht_wire::{RegionId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, State};
+use super::{Cluster, LastKnown, State};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Folders {
@@ -94,6 +94,19 @@ impl State {
         }
         for node in &changes.refilled {
             folders.committed.entry(*node).and_modify(|committed| committed.lacks_history = false);
+        }
+        self.forget_folders_of_removed_nodes();
+    }
+
+    /// A restore undoes no commit of a gateway's folder that a memo tells of.
+    pub(super) fn recall_folders(&mut self, last: &LastKnown) {
+        let folders = &mut self.additions.folders;
+        folders.version = folders.version.max(last.folders_version) + 1;
+        for (&gateway, &id) in &last.folders {
+            let node = Role::Gateway.node(gateway);
+            if folders.of(node) != Some(id) {
+                folders.committed.insert(node, Committed { id, lacks_history: false, checked_before: None });
+            }
         }
         self.forget_folders_of_removed_nodes();
     }

@@ -34,7 +34,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId, Window};
-pub use recovery::{Recovery, RecoveryAction, RecoveryStep};
+pub use recovery::{LastKnown, Recovery, RecoveryAction, RecoveryStep};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
 pub use restore::Restore;
 pub use safeguards::SafeguardsChange;

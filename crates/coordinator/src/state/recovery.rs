@@ -3,14 +3,16 @@
 //! A roster can be larger than an entry should be, so its tables enter the log in parts. The last part replaces the roster,
 //! if all parts together have the offered print and extend the backup's roster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::Finding;
+use nordlicht_core::folder::FolderId;
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::message::recovery::Rolls;
 use nordlicht_core::roster::{Print, Roll, Summary};
 use nordlicht_core::{ClusterTime, NodeId, Role, Roster};
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::restore::WHO;
@@ -30,6 +32,12 @@ pub struct Recovery {
     pub unfit: BTreeSet<Offer>,
     /// The operator has said to believe a single gateway.
     pub is_forced: bool,
+    /// That of the backup's [folders](super::Folders::version).
+    #[serde(default)]
+    folders_version: u64,
+    /// The [changes](Roster::changes) of the last roster that an aggregator knew of. None until those have been heard.
+    #[serde(default)]
+    last_changes: Option<u64>,
     /// The offer whose tables are entering the log, and its first feeders.
     staged: Option<(Offer, Arc<Vec<Roll>>)>,
 }
@@ -48,6 +56,16 @@ pub enum RecoveryAction {
     Stage { from: NodeId, offer: Summary, rolls: Rolls, finding: Finding },
     /// The backup's roster stays.
     Keep(Finding),
+    /// The first step. It has the default if no aggregator has a memo of the undone time.
+    Recall(LastKnown),
+}
+
+/// What a memo says of the gateways' folders and of the roster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastKnown {
+    pub folders_version: u64,
+    pub folders: BTreeMap<u16, FolderId>,
+    pub roster_changes: u64,
 }
 
 impl Recovery {
@@ -63,12 +81,19 @@ impl State {
         self.additions.recovery.as_ref()
     }
 
+    /// Whether the gateways' committed folders are a backup's, and may have been given up since.
+    pub fn awaits_folders(&self) -> bool {
+        self.recovery().is_some_and(|it| it.last_changes.is_none())
+    }
+
     /// The state is a backup's, which `ends` then and has a roster of that version.
     pub(super) fn begin_recovery(&mut self, ends: ClusterTime, backup_version: u64, is_rollback: bool) {
         let Some(cluster) = self.cluster.as_mut().filter(|_| self.format >= Format::V6) else { return };
         Arc::make_mut(&mut cluster.catalogue).await_roster(ends.window(), cluster.map.settings.regions.len());
         let backup_version = self.recovery().map_or(backup_version, |unfinished| unfinished.backup_version);
-        self.additions.recovery = Some(Recovery { backup_version, is_rollback, ..Recovery::default() });
+        let folders_version = self.folders().version;
+        self.additions.recovery =
+            Some(Recovery { backup_version, is_rollback, folders_version, ..Recovery::default() });
         // These may have been applied after the backup, and been followed by others that they would now undo.
         self.enrolments.clear();
     }
@@ -88,6 +113,14 @@ impl State {
         let backup = self.cluster.as_ref().map(|it| it.roster.clone()).filter(|it| it.version == *basis);
         let (Some(recovery), Some(backup)) = (&mut self.additions.recovery, backup) else { return };
         let (from, offer, part, finding) = match action {
+            RecoveryAction::Recall(_) if recovery.last_changes.is_some() => return,
+            RecoveryAction::Recall(last) => {
+                recovery.last_changes = Some(last.roster_changes);
+                if last.folders_version > recovery.folders_version {
+                    self.recall_folders(last);
+                }
+                return;
+            }
             RecoveryAction::Keep(finding) => {
                 return self.end_recovery(version, *at, Roster::clone(&backup), *finding);
             }
@@ -131,10 +164,12 @@ impl State {
         let (Some(cluster), Some(recovery)) = (&mut self.cluster, self.additions.recovery.take()) else {
             return;
         };
-        let finding = if recovery.is_rollback && finding == Finding::Whole {
-            Finding::MayHaveGoneBack
-        } else {
-            finding
+        let may_lack_last =
+            recovery.is_rollback || cluster.catalogue.lacks_a_pair(&(Window(0)..Window::NEVER));
+        let finding = match finding {
+            _ if recovery.last_changes > Some(roster.changes()) => Finding::NoRoster,
+            Finding::Whole if may_lack_last => Finding::MayHaveGoneBack,
+            finding => finding,
         };
         self.additions.recovered = Some(version);
         roster.version = version;

@@ -285,3 +285,27 @@ fn report_fetched(world: &mut World, aggregator: NodeId, from: NodeId) {
     world.send(aggregator, out);
     world.run(2000);
 }
+
+#[test]
+fn a_restore_undoes_no_commit_of_a_gateways_folder_that_an_aggregator_has_a_memo_of() {
+    let (mut world, all) = (running(2), [0, 1].map(gateway));
+    let backup = Backup::of(&mut world);
+    let start_on = |world: &mut World, folder: u64| {
+        for node in all {
+            let disk = world.disks.remove(&node.index).unwrap();
+            restart(world, node, folder, disk);
+        }
+    };
+    start_on(&mut world, 7);
+    all.into_iter().for_each(|node| choose(&mut world, node));
+
+    start_on(&mut world, FIRST);
+    backup.restore(&mut world, &[]);
+    assert_eq!(all.map(|node| fate(&mut world, node)), [away(&all[1..]), away(&all[..1])]);
+    assert!(world.state.recovery().is_some());
+
+    start_on(&mut world, 7);
+    world.run(5000);
+    assert_eq!(all.map(|node| fate(&mut world, node)), [Ok(()), Ok(())]);
+    assert!(world.state.recovery().is_none() && catalogue(&world).losses.is_empty());
+}

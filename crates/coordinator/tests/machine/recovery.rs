@@ -253,3 +253,49 @@ fn gateways_that_run_through_the_noticing_of_a_rollback_are_heard_and_its_time_s
     let catalogue = catalogue(&world);
     assert!(!catalogue.awaits_memos() && !catalogue.recalled.tells_of(&catalogue.undone()[0]));
 }
+
+fn is_unsure(world: &World) -> bool {
+    catalogue(world).may_have_lost_roster()
+}
+
+/// The gateways' disks have the backup's roster, as if all had been down since.
+fn unsaved_after_backup(world: &mut World) -> Backup {
+    let old = world.disks[&0].roster.clone();
+    let (backup, _) = changed_after_backup(world);
+    world.disks.values_mut().for_each(|disk| (disk.roster, disk.memos) = (old.clone(), [].into()));
+    world.saved_until = world.now;
+    backup
+}
+
+#[test]
+fn an_aggregators_memo_shows_that_an_unsaved_enrolment_is_undone_however_late_it_comes() {
+    for late in [None, Some(Role::Aggregator.node(0))] {
+        let mut world = world(3, Limits::default());
+        let backup = unsaved_after_backup(&mut world);
+        backup.restore(&mut world, late.as_slice());
+        assert!(world.state.recovery().is_none() && world.roster().seat(1).is_some());
+        assert_eq!(catalogue(&world).doubts_roster(&backup.after()), late.is_none());
+        late.into_iter().for_each(|node| world.boot(node));
+        world.run(5000);
+        assert!(catalogue(&world).has_lost_roster(world.map().settings.restored_to.unwrap()));
+        assert!(matches!(reply_to_enrolment(&mut world, false), Err(Refusal::NeedsForce(_))));
+    }
+}
+
+/// Two gateways and the aggregator have lost their disks, and the third was down. A revocation and none look alike.
+#[test]
+fn without_two_gateways_disks_the_roster_is_unsure_until_the_resume() {
+    for (is_changed, lost) in [(true, 2), (false, 2), (false, 1)] {
+        let mut world = world(3, Limits::default());
+        let backup = if is_changed { unsaved_after_backup(&mut world) } else { Backup::of(&mut world) };
+        world.run(20_000);
+        world.saved_until = world.now;
+        world.aggregators_memos.clear();
+        world.disks.retain(|index, _| *index >= lost);
+        backup.restore(&mut world, &[]);
+        assert!(world.state.recovery().is_none() && !catalogue(&world).doubts_roster(&backup.after()));
+        assert_eq!(is_unsure(&world), lost == 2);
+        reply_to(&mut world, RESUME, false).unwrap();
+        assert!(!is_unsure(&world));
+    }
+}

@@ -193,6 +193,7 @@ fn the_memo_of_a_gateway_that_was_away_gives_way_to_a_later_one() {
         world.kill(gateway(0));
         remove(&mut world, 3);
         world.boot(gateway(0));
+        world.aggregators_memos.clear();
         let late = if late == 0 { vec![gateway(0)] } else { vec![gateway(1), gateway(2)] };
         backup.restore(&mut world, &late);
         assert_eq!(unknown(&world).len(), late.len() - 1);
@@ -482,6 +483,7 @@ fn a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_
         world.order(Order::RevokeToken { id: if is_revoked { 1 } else { 2 } }).unwrap();
         world.run(1000);
         world.disks.remove(&1);
+        world.aggregators_memos.clear();
         backup.restore(&mut world, &[0, 1, 2].map(gateway));
         let give = |world: &mut World| {
             request_with(world, Order::DefaultLimit { w_per_device: 7 }, false);

@@ -10,12 +10,13 @@ use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::folder::FolderSeen;
 use nordlicht_core::member::{ClockReport, Member};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply};
+use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::member::{
     FeederReport, GatewayReport, Gathered, MemberMessage, Report, Waiting,
 };
 use nordlicht_core::message::recovery::ArchiveAnswer;
 use nordlicht_core::message::roster::EnrolmentMessage;
-use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::message::sealed::{Memo, SealedMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
@@ -118,6 +119,8 @@ pub struct World {
     /// The archive's manifest follows the catalogue.
     pub keeps_records: bool,
     pub archived_roster: ArchiveAnswer<Arc<Roster>>,
+    /// By their histories.
+    pub aggregators_memos: BTreeMap<u64, Memo>,
     copied_at: Vec<u64>,
 }
 
@@ -156,6 +159,7 @@ impl World {
             marks: Default::default(),
             disks: BTreeMap::new(),
             keeps_records: true,
+            aggregators_memos: BTreeMap::new(),
             archived_roster: ArchiveAnswer::Empty,
             thresholds,
         };
@@ -410,6 +414,12 @@ impl World {
                         self.send(Role::Aggregator.node(0), word);
                     }
                     replies.send(from, Message::Sealed(answer));
+                }
+                (Some(_), _, Message::History(HistoryMessage::KeepMemo(memo))) => {
+                    let saved = memo.as_ref().map(|it| it.id);
+                    self.aggregators_memos.extend(memo.map(|it| (it.id.history, it)));
+                    let all = self.aggregators_memos.values().map(|it| it.bytes.clone()).collect();
+                    replies.send(from, Message::Sealed(SealedMessage::Memos { saved, all }));
                 }
                 (Some(member), _, Message::Recovery(message)) => {
                     let answer = match (to.role, member.roster().cloned()) {

@@ -21,9 +21,10 @@ pub(super) const AWAITED: Window = Window(Window::NEVER.0 - 1);
 pub enum Finding {
     /// Disks that have outlived the backup had the roster, so that time's answers need no mark.
     Whole,
-    /// The gateways' disks may have gone back with the coordinators'. That time is in doubt until the operator resumes.
+    /// The gateways' disks may have gone back with the coordinators', or the two with the last enrolment may be missing.
+    /// That time is in doubt until the operator resumes.
     MayHaveGoneBack,
-    /// No disk had a roster, or stored readings may be of a later one than any disk had. So that time is in doubt for good.
+    /// No disk had the last roster, or stored readings may be of a later one than any disk had. So that time is in doubt for good.
     NoRoster,
 }
 
@@ -31,7 +32,7 @@ impl Miscount {
     /// Among its feeders, this one stands for all, even those that the roster lacks.
     pub const EVERY_FEEDER: FeederId = FeederId::MAX;
 
-    fn of_every_feeder(windows: Range<Window>, regions: usize) -> Self {
+    pub fn of_every_feeder(windows: Range<Window>, regions: usize) -> Self {
         let regions = (0..=RegionId::MAX).take(regions).collect();
         Self { windows, feeders: [Self::EVERY_FEEDER].into(), regions, ..Self::default() }
     }
@@ -53,10 +54,15 @@ impl Catalogue {
         self.recalled.miscounts(windows).any(|it| it.feeders.contains(&Miscount::EVERY_FEEDER))
     }
 
-    /// Whether no disk had a roster after the restore of a backup that `ends` then. A rebuild has the archive's.
+    /// Whether no disk had the last roster after the restore of a backup that `ends` then. A rebuild has the archive's.
     pub fn has_lost_roster(&self, ends: ClusterTime) -> bool {
         let is_doubted = self.doubts_roster(&(ends.window()..ends.window().plus(1)));
         is_doubted && !self.awaits_roster() && !self.is_just_rebuilt()
+    }
+
+    /// Whether the last recovery has found [`Finding::MayHaveGoneBack`], and the operator has yet to resume.
+    pub fn may_have_lost_roster(&self) -> bool {
+        !self.awaits_roster() && self.undone().last().is_some_and(|it| !self.recalled.tells_of(it))
     }
 
     /// The roster of a cluster with so many `regions` may lack any enrolment from this window on.

@@ -24,6 +24,8 @@ pub enum HistoryMessage {
         id: u64,
         parts: Bytes,
     },
+    /// From the coordinators' leader: save this memo, if any, and answer with [`super::sealed::SealedMessage::Memos`].
+    KeepMemo(Option<super::sealed::Memo>),
 }
 
 /// Among the aggregators that have one region's chunks. A file names and checks itself.

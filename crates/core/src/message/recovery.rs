@@ -12,6 +12,8 @@ use crate::{ClusterTime, Roster};
 
 /// The gauge in which a gateway reports that it has saved enrolments which the cluster lacks.
 pub const ROSTER_IS_FOREIGN: &str = "gateway_roster_foreign";
+/// The gauge in which it reports the last version of the cluster's roster that it has saved.
+pub const ROSTER_SAVED: &str = "gateway_roster_saved_version";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryMessage {

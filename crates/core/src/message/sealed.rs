@@ -68,6 +68,11 @@ pub enum SealedMessage {
     Retired7(Retired),
     /// Aggregator to coordinator, every second while it has something to tell.
     Comparison(Comparison),
+    /// Aggregator to leader: the memo that it has just saved, and the bytes of each that it keeps.
+    Memos {
+        saved: Option<MemoId>,
+        all: Vec<Bytes>,
+    },
 }
 
 /// Keeps the place of a kind of message that is no longer sent. One that arrives is dropped, as any that doesn't decode.

@@ -1,7 +1,7 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
 use nordlicht_core::message::member::{FeederReport, GatewayReport, LogReport, Report};
-use nordlicht_core::message::recovery::ROSTER_IS_FOREIGN;
+use nordlicht_core::message::recovery::{ROSTER_IS_FOREIGN, ROSTER_SAVED};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
 
@@ -108,6 +108,7 @@ impl Gateway {
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_disk_unreadable", f64::from(u8::from(gateway.stamp.unreadable))),
             (ROSTER_IS_FOREIGN, f64::from(u8::from(self.saved_roster.standing == Standing::Foreign))),
+            (ROSTER_SAVED, self.saved_roster.version() as f64),
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),

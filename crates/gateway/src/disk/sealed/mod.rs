@@ -3,7 +3,7 @@
 //! It keeps no catalogue. [`Files`] decides, and the [`Worker`] does the waiting for the disk.
 
 mod copying;
-pub(super) mod memos;
+mod memos;
 mod sealing;
 mod uploading;
 mod verifying;

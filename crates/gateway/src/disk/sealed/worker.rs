@@ -15,11 +15,10 @@ use nordlicht_core::ranges::overlap;
 use nordlicht_core::roster::Print;
 use nordlicht_core::{Mono, Roster};
 use nordlicht_store::{
-    Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
+    Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage, memos,
 };
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
-use super::memos;
 use crate::disk::roster::{RosterFile, Saving};
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
