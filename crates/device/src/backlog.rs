@@ -53,12 +53,18 @@ impl Held {
 
     #[inline]
     pub(crate) fn window(&self) -> Window {
-        Window::of_ms(self.time_ms())
+        Window(self.eighths() / 8)
     }
 
     #[inline]
     pub(crate) fn slot(&self) -> u8 {
-        self.interval().slot((self.time_ms() % WINDOW_MS) as u8)
+        (self.eighths() % 8) as u8 >> (3 - self.interval() as u8)
+    }
+
+    /// Its sample time in eighths of a window. One division thereby gives both window and slot.
+    #[inline]
+    fn eighths(&self) -> u64 {
+        self.time_ms() / (WINDOW_MS / 8)
     }
 
     #[inline]

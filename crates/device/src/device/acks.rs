@@ -65,7 +65,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 self.settle(now, named.places, names, ack.verdict, note)
             };
         }
-        for summary in ack.summaries.iter().filter(|summary| summary.windows != 0) {
+        for summary in &ack.summaries {
+            if summary.windows == 0 {
+                continue;
+            }
             let settled_ms = self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, note);
             self.missed_acks |= settled_ms.is_some();
             newest_ms = newest_ms.max(settled_ms);
@@ -91,7 +94,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         note: &mut impl FnMut(Event),
     ) -> Option<u64> {
         let covers = |window, slot| summary.covers(window, slot);
-        let held = self.covered(stretch.windows(), covers);
+        let first = stretch.windows().start;
+        let held =
+            self.covered(first..first.plus((u32::BITS - summary.windows.leading_zeros()).into()), covers);
         let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
         if held.news > 0 {
             let is_own = beyond == self.gone.of(stretch);
@@ -106,10 +111,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     #[inline(always)]
     fn covered(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> Covered {
-        let start = first_from(&self.backlog, windows.start.start_ms());
+        let (start, end_ms) = (first_from(&self.backlog, windows.start.start_ms()), windows.end.start_ms());
         let mut covered = Covered { places: start..start, fingerprint: 0, news: 0 };
-        let held = (start..self.backlog.count()).map(|index| (index, self.backlog.at(index)));
-        for (index, held) in held.take_while(|(_, held)| held.time_ms() < windows.end.start_ms()) {
+        for index in start..self.backlog.count() {
+            let held = self.backlog.at(index);
+            if held.time_ms() >= end_ms {
+                break;
+            }
             if covers(held.window(), held.slot()) && !held.is(Status::Refused) {
                 covered.places.end = index + 1;
                 covered.fingerprint = covered.fingerprint.wrapping_add(held.print());

@@ -1,6 +1,7 @@
 //! When a device reports its headroom: to each new gateway, on a change, and now and then in case one was lost.
 
 use core::borrow::BorrowMut;
+use core::ops::RangeInclusive;
 
 use nordlicht_wire::{Claim, Connection, Headroom, HeadroomReport, Meter, Window};
 
@@ -14,11 +15,16 @@ const SOON: u32 = 5;
 /// A change is reported no sooner after the last, so reports are at most one frame in twenty.
 const CHANGE_GAP_MS: u64 = 5000;
 /// A figure has changed once it is this far, and a twentieth, from what was reported.
-const LEAST_CHANGE_W: u64 = 50;
+const LEAST_CHANGE_W: i64 = 50;
 
 pub fn has_changed(old_w: impl Into<i64>, new_w: impl Into<i64>) -> bool {
-    let old_w = old_w.into();
-    old_w.abs_diff(new_w.into()) > LEAST_CHANGE_W.max(old_w.unsigned_abs() / 20)
+    !unchanged(old_w.into()).contains(&new_w.into())
+}
+
+#[inline]
+fn unchanged(old_w: i64) -> RangeInclusive<i64> {
+    let margin_w = LEAST_CHANGE_W.max(old_w.abs() / 20);
+    old_w - margin_w..=old_w + margin_w
 }
 
 pub struct Reporter {
@@ -63,6 +69,25 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.has_news() || self.contacts().greeter.owes_baseline(false) {
             self.greet_at = self.greet_at.min(now);
         }
+    }
+
+    /// The baselines that would mean no more to [`Self::set_claim`] than the present one, since they have changed from the
+    /// same stated ones. While the device only [wakes plainly](Self::wake_plainly), its host may keep those to itself.
+    pub fn like_baselines_w(&self) -> RangeInclusive<i64> {
+        let Contacts { claim, reporter, greeter, .. } = self.contacts();
+        let (present_w, mut lowest_w, mut highest_w) = (i64::from(claim.baseline_w), i64::MIN, i64::MAX);
+        for stated_w in [reporter.last.map(|last| last.baseline_w), greeter.baseline_w].into_iter().flatten()
+        {
+            let (from_w, to_w) = unchanged(stated_w.into()).into_inner();
+            for step_w in [from_w, to_w + 1] {
+                if step_w <= present_w {
+                    lowest_w = lowest_w.max(step_w);
+                } else {
+                    highest_w = highest_w.min(step_w - 1);
+                }
+            }
+        }
+        lowest_w..=highest_w
     }
 
     /// The next gateway to ack may know nothing of this device.

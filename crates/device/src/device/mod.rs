@@ -5,6 +5,7 @@ mod batches;
 mod bypass;
 mod greetings;
 mod headroom;
+mod plain;
 mod readings;
 mod reminders;
 mod retries;
@@ -19,6 +20,7 @@ use nordlicht_wire::{
 };
 
 use self::bypass::Way;
+pub use self::plain::Plain;
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
 use crate::orders::{Orders, Standing, Switched};
@@ -100,6 +102,8 @@ pub struct Device<B, C = Contacts> {
     missed_acks: bool,
     /// That of the last headroom report, or 0 while it is outdated.
     edition: u8,
+    /// A device votes from its first reading on, so that no command rests on devices that have yet to report.
+    has_read: bool,
     credit: Credit,
     batcher: batches::Batcher,
     boot: u32,
@@ -173,6 +177,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             boot,
             rank: u8::MAX,
             edition: 0,
+            has_read: false,
             credit: Credit::whole(1),
             bundled: provision.has_concentrator,
             overtaken: false,
@@ -228,6 +233,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// It takes effect with the next window that has not been scheduled.
+    #[inline]
     pub fn set_interval(&mut self, interval: Interval) {
         self.schedule.wanted = interval;
     }

@@ -3,7 +3,9 @@
 use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
-use nordlicht_wire::{HORIZON_WINDOWS, Mode, Route, Servers, Summons, Vote, WINDOW_MS, Window};
+use nordlicht_wire::{
+    HORIZON_WINDOWS, Mode, Reading, ReadingHead, Route, Servers, Summons, Values, Vote, WINDOW_MS, Window,
+};
 
 use super::{COMMAND_SILENCE_MS, Contacts, Device};
 use crate::schedule::Slot;
@@ -12,20 +14,18 @@ use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
-        let Some(mut values) = host.measure() else { return };
+        let Some(values) = host.measure() else { return };
         if values.is_carried && now < self.contacts().carries_from {
             return;
         }
-        if !values.is_carried && self.orders.on_sample(now, values.frequency_mhz) {
+        let (values, is_checked) = self.check(now, values, host.can_follow());
+        if is_checked {
             host.note(Event::Checked(self.orders.order));
-        }
-        if values.state.mode() != Mode::Fault && host.can_follow() {
-            values.state = values.state.with_mode(self.orders.mode(now));
         }
         // Just after a boot, or after the clock was set back, the slot may have a reading.
         let is_unused = self.schedule.is_unused(slot);
-        self.schedule.has_read |= is_unused;
-        if slot.leads && self.schedule.has_read && self.votes(now) && !values.is_carried && host.may_vote() {
+        self.has_read |= is_unused;
+        if slot.leads && self.has_read && self.votes(now) && !values.is_carried && host.may_vote() {
             self.vote(now, Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
         if !is_unused {
@@ -34,18 +34,34 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.backlog.is_full() {
             self.forget_oldest(host);
         }
-        let held = Held::new(slot.time_ms, slot.interval, values, self.edition, now);
-        self.backlog.push_newest(held);
+        let reading = self.keep(now, slot, values);
         if !self.schedule.synced {
             return;
         }
-        let reading = self.reading(&held);
         host.note(Event::Sampled(reading));
         if self.batcher.is_on || self.batcher.unsent > 0 {
             self.batcher.unsent += 1;
         } else {
             host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
         }
+    }
+
+    /// Holds the order in force against a sample. Returns the values with their mode, and whether the order has changed.
+    #[inline(always)]
+    pub(super) fn check(&mut self, now: DeviceTime, mut values: Values, can_follow: bool) -> (Values, bool) {
+        let is_checked = !values.is_carried && self.orders.on_sample(now, values.frequency_mhz);
+        if values.state.mode() != Mode::Fault && can_follow {
+            values.state = values.state.with_mode(self.orders.mode(now));
+        }
+        (values, is_checked)
+    }
+
+    #[inline(always)]
+    pub(super) fn keep(&mut self, now: DeviceTime, slot: &Slot, values: Values) -> Reading {
+        let Slot { time_ms, interval, .. } = *slot;
+        let head = ReadingHead { seat: self.seat, time_ms, interval, boot: self.boot, report: self.edition };
+        self.backlog.push_newest(Held::new(time_ms, interval, values, self.edition, now));
+        Reading { head, values }
     }
 
     /// Half of the voters use each relay, so the loss of one leaves the other half. Where those would be too few, all use

@@ -133,6 +133,8 @@ pub struct Bench {
     pub recalls: bool,
     pub life_s: u8,
     pub region: RegionId,
+    /// If it tries [`Device::wake_plainly`] first: how often that has been enough.
+    pub plain_wakes: Option<usize>,
     seq: u64,
 }
 
@@ -185,6 +187,7 @@ impl Bench {
             recalls: false,
             life_s: 60,
             region: 0,
+            plain_wakes: None,
             seq: 0,
         }
     }
@@ -208,11 +211,27 @@ impl Bench {
         while self.device.next_wake() <= end {
             self.answer(self.device.next_wake());
             self.now = self.now.max(self.device.next_wake());
-            self.device.wake(self.now, &mut self.wires);
+            self.wake();
             self.answer(self.now);
         }
         self.answer(end);
         self.now = end;
+    }
+
+    fn wake(&mut self) {
+        let Self { device, wires, now, .. } = self;
+        let Some(count) = &mut self.plain_wakes else { return device.wake(*now, wires) };
+        let next_values = wires.next_values;
+        let Some(plain) = wires.measure().and_then(|values| device.wake_plainly(*now, values)) else {
+            wires.next_values = next_values;
+            return device.wake(*now, wires);
+        };
+        *count += 1;
+        assert!(device.is_quiet_until(DeviceTime(plain.quiet_until.0 - 1)));
+        wires.events.extend(device.order(*now).filter(|_| plain.is_checked).copied().map(Event::Checked));
+        wires.note(Event::Sampled(plain.reading));
+        let path = Path { bundled: true, ..device.attachment().unwrap().1 };
+        wires.send_reading(path, &plain.reading, device.telemetry_key());
     }
 
     fn answer(&mut self, until: DeviceTime) {

@@ -9,6 +9,7 @@ mod greetings;
 mod headroom;
 mod nonces;
 mod orders;
+mod plain;
 mod readings;
 mod schedules;
 mod stops;

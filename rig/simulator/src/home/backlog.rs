@@ -7,13 +7,15 @@ use nordlicht_runtime::{prefetch, prefetch_bytes};
 
 /// Enough for what a device holds between two acks, at the usual interval.
 const INLINE: usize = 8;
+/// A spilled backlog goes back once so many readings in a row would have fitted. A fast device's only dips below that.
+const SHORT_RUN: u8 = 2 * INLINE as u8;
 
 #[repr(u8)]
 pub enum ShortBacklog {
     /// A ring.
     Inline { first: u8, count: u8, all: [Held; INLINE] },
-    /// It goes back once it would fill only half of the room.
-    Spilled(VecDeque<Held>),
+    /// `short` counts the last readings that would have fitted inside.
+    Spilled { short: u8, all: VecDeque<Held> },
 }
 
 #[inline]
@@ -23,27 +25,26 @@ fn in_ring(first: u8, index: usize) -> usize {
 
 impl Default for ShortBacklog {
     fn default() -> Self {
-        Self::of([].iter())
+        Self::Inline { first: 0, count: 0, all: Default::default() }
     }
 }
 
 impl ShortBacklog {
-    #[inline(never)]
-    fn of<'a>(held: impl ExactSizeIterator<Item = &'a Held>) -> Self {
-        let (count, mut all) = (held.len() as u8, [Held::default(); INLINE]);
-        all.iter_mut().zip(held).for_each(|(place, held)| *place = *held);
-        Self::Inline { first: 0, count, all }
+    #[cold]
+    fn move_inside(&mut self) {
+        let mut inside = Self::default();
+        (0..self.count()).for_each(|index| inside.push_newest(*self.at(index)));
+        *self = inside;
     }
 
     /// Fetches both ends of a long backlog, with `newest` readings at the new one.
     #[inline(always)]
     pub fn prefetch(&self, newest: impl FnOnce() -> usize) {
-        let Self::Spilled(all) = self else { return };
-        prefetch(&all[0]);
-        prefetch_bytes(&all[all.len() - 1], size_of::<Held>()..size_of::<Held>() + 1);
-        for back in (0..newest().min(all.len())).step_by(64 / size_of::<Held>()) {
-            prefetch(&all[all.len() - 1 - back]);
-        }
+        let Self::Spilled { all, .. } = self else { return };
+        let (Some(oldest), Some(last)) = (all.front(), all.back()) else { return };
+        prefetch(oldest);
+        prefetch_bytes(last, size_of::<Held>()..size_of::<Held>() + 1);
+        all.iter().rev().take(newest()).step_by(64 / size_of::<Held>()).for_each(prefetch);
     }
 
     /// Makes room for as many again, more or less. Backlogs fill in step during an outage, and would stall
@@ -54,7 +55,7 @@ impl ShortBacklog {
         let room = self.count().max(4 * INLINE);
         let mut all = VecDeque::with_capacity(room + room * (128 + scatter as usize) / 256);
         all.extend((0..self.count()).map(|index| *self.at(index)).chain([newest]));
-        *self = Self::Spilled(all);
+        *self = Self::Spilled { short: 0, all };
     }
 }
 
@@ -63,7 +64,7 @@ impl Backlog for ShortBacklog {
     fn count(&self) -> usize {
         match self {
             Self::Inline { count, .. } => usize::from(*count),
-            Self::Spilled(all) => all.len(),
+            Self::Spilled { all, .. } => all.len(),
         }
     }
 
@@ -77,7 +78,7 @@ impl Backlog for ShortBacklog {
     fn at(&self, index: usize) -> &Held {
         match self {
             Self::Inline { first, all, .. } => &all[in_ring(*first, index)],
-            Self::Spilled(all) => &all[index],
+            Self::Spilled { all, .. } => &all[index],
         }
     }
 
@@ -85,7 +86,7 @@ impl Backlog for ShortBacklog {
     fn at_mut(&mut self, index: usize) -> &mut Held {
         match self {
             Self::Inline { first, all, .. } => &mut all[in_ring(*first, index)],
-            Self::Spilled(all) => &mut all[index],
+            Self::Spilled { all, .. } => &mut all[index],
         }
     }
 
@@ -96,7 +97,13 @@ impl Backlog for ShortBacklog {
                 all[in_ring(*first, usize::from(*count))] = held;
                 *count += 1;
             }
-            Self::Spilled(all) if all.len() < all.capacity() => all.push_back(held),
+            Self::Spilled { short, all } if all.len() < all.capacity() => {
+                all.push_back(held);
+                *short = if all.len() <= INLINE { *short + 1 } else { 0 };
+                if *short == SHORT_RUN {
+                    self.move_inside();
+                }
+            }
             _ => self.grow(held),
         }
     }
@@ -105,8 +112,7 @@ impl Backlog for ShortBacklog {
     fn drop_oldest(&mut self) {
         match self {
             Self::Inline { first, count, .. } => (*first, *count) = (in_ring(*first, 1) as u8, *count - 1),
-            Self::Spilled(all) if all.len() == INLINE / 2 + 1 => *self = Self::of(all.range(1..)),
-            Self::Spilled(all) => drop(all.pop_front()),
+            Self::Spilled { all, .. } => drop(all.pop_front()),
         }
     }
 }

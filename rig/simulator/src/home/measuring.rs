@@ -19,9 +19,6 @@ pub fn measure(mut homes: Homes, world: &mut World, visits: &mut [Visit], next: 
     for visit in visits {
         next.next().into_iter().for_each(|&index| homes.fetch(world, index, Half::First));
         let home = homes.at(visit.index);
-        if world.network.lines[visit.index as usize].faults & fault::OVERLOAD != 0 {
-            home.update_claim(world, visit.index, visit.at_us);
-        }
         visit.task = home.find_due(world, visit);
         if visit.task == Task::Wake {
             home.measure(world, visit);
@@ -79,9 +76,12 @@ impl Home {
         }
         let random = world.rng.u64(..);
         let mut power_w = household.appliance.power_w(due_us, world.gaussian.draw(random));
+        let mut must_claim = false;
         if faults != 0 {
             if faults & fault::OVERLOAD != 0 {
-                power_w += world.overload_w[usize::from(household.feeder)];
+                let extra_w = world.overload_w[usize::from(household.feeder)];
+                power_w += extra_w;
+                must_claim = !household.claimed_w.contains(&(extra_w as u16));
             }
             if faults & fault::STUCK != 0 {
                 mhz = world.papers[index as usize].stuck_mhz;
@@ -99,6 +99,8 @@ impl Home {
             world.factory.battery_wh,
         ) {
             self.move_level(world, index, due_us);
+        } else if must_claim {
+            self.update_claim(world, index, at_us);
         }
     }
 

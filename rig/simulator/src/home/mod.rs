@@ -8,6 +8,7 @@ mod clock;
 mod measuring;
 mod misbehave;
 mod obeying;
+mod reporting;
 mod round;
 mod sampling;
 mod untold;
@@ -156,6 +157,8 @@ pub struct Household {
     /// These two last until it loses power.
     seated: bool,
     acked: bool,
+    /// While its home is overloaded: the draws on top that need no new claim, in watts.
+    claimed_w: Range<u16>,
     next_cache_line: [u64; 0],
     clock: Clock,
     untold: Untold,
@@ -294,6 +297,7 @@ impl Home {
             meter_draws,
             meter_kind,
             battery,
+            claimed_w: 0..0,
             next_cache_line: [],
             powered: false,
             seated: false,
@@ -332,7 +336,7 @@ impl Home {
         let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
         self.household.clock = Clock::new(now_us, start, self.household.clock.drift_ppm());
         self.household.appliance.at_us = now_us;
-        self.household.powered = true;
+        (self.household.powered, self.household.claimed_w) = (true, 0..0);
         papers.boot = world.factory.boot;
         self.device = Device::boot_with(&provision, papers.boot, start, ShortBacklog::default(), Box::new);
         world.unseated += 1;
@@ -374,10 +378,22 @@ impl Home {
     pub fn update_claim(&mut self, world: &World, index: u32, now_us: u64) {
         let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
         let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
-        self.device.set_claim(
-            self.household.clock.read(now_us),
-            self.household.appliance.claim(extra_w, &self.household.battery, world.factory.battery_wh),
-        );
+        let claim =
+            self.household.appliance.claim(extra_w, &self.household.battery, world.factory.battery_wh);
+        self.device.set_claim(self.household.clock.read(now_us), claim);
+        // Both ends keep a watt clear of the rounding.
+        let (lowest_w, highest_w) = self.device.like_baselines_w().into_inner();
+        let on_top = |baseline_w: i64| baseline_w as f32 - self.household.appliance.schedule_w;
+        self.household.claimed_w = (on_top(lowest_w) + 2.0) as u16..(on_top(highest_w) - 1.0) as u16;
+    }
+
+    /// Call it before the device may state its baseline. The next sample then brings another claim too.
+    #[inline(always)]
+    fn claim_overload(&mut self, world: &World, index: u32, now_us: u64) {
+        if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
+            self.update_claim(world, index, now_us);
+            self.household.claimed_w = 0..0;
+        }
     }
 
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {

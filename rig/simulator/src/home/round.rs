@@ -5,12 +5,12 @@
 
 use arrayvec::ArrayVec;
 use nordlicht_device::DeviceTime;
+use nordlicht_record::Sample;
 use nordlicht_runtime::{prefetch_at, prefetch_bytes};
-use nordlicht_wire::Values;
+use nordlicht_wire::{Reading, Values};
 
-use super::sampling::Taken;
-use super::{Home, World, acks, measuring, obeying, sampling};
-use crate::network::Reader;
+use super::{Home, World, acks, measuring, obeying, reporting, sampling};
+use crate::network::{Plan, Reader};
 
 /// The homes of this round and of the next fit the first-level cache.
 pub const ROUND: usize = 16;
@@ -103,6 +103,13 @@ impl Visit {
         let (due_us, due, values, true_power_w) = Default::default();
         Self { index, task: Task::Wake, at_us, late_us, due_us, due, values, true_power_w }
     }
+
+    /// What the record is told of a reading that it has taken, by an honest meter and until the reading is sent.
+    #[inline(always)]
+    pub fn sample(&self, reading: Reading) -> Sample {
+        let Self { index: device, due_us: scheduled_us, at_us: now_us, true_power_w, .. } = *self;
+        Sample { device, reading, scheduled_us, now_us, honest: true, arrives_us: None, true_power_w }
+    }
 }
 
 /// What the visits of a round share.
@@ -121,9 +128,21 @@ impl Round<'_> {
         obeying::read_commands(homes.borrow(), world, known, visits);
         acks::read(homes.borrow(), world, visits);
         measuring::measure(homes.borrow(), world, visits, self.next);
-        let mut taken = Taken::default();
-        sampling::wake(homes.borrow(), world, visits, &mut self, &mut taken);
-        world.network.send_samples(&mut taken.samples, &taken.unsent);
-        world.sampled(&taken.samples);
+        let (mut plans, mut others) = (Few::new(), Few::new());
+        reporting::wake_plainly(homes.borrow(), world, visits, self.next, (&mut plans, &mut others));
+        if !others.is_empty() {
+            sampling::wake_fully(homes.borrow(), world, &others, self.now_us, &mut plans);
+        }
+        self.plan(homes.borrow(), world, &plans);
+    }
+
+    #[inline(never)]
+    fn plan(&mut self, mut homes: Homes, world: &mut World, plans: &[Plan]) {
+        let mut awake = Few::new();
+        world.network.nap_all(plans, |plan| awake.push(*plan));
+        awake.iter().for_each(|plan| homes.at(plan.home).push_alarm(world, plan));
+        for plan in plans.iter().filter(|plan| plan.due_us <= self.now_us) {
+            self.behind.push(plan.home);
+        }
     }
 }

@@ -1,46 +1,54 @@
-//! Wakes devices, and is the firmware that each finds around itself while it samples.
+//! Wakes the devices that do more than report, and is the firmware that each finds around itself meanwhile.
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, Path, Stop};
+use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, Kind, Reading, Values};
 
-use super::round::{Few, Half, Homes, Round, Task, Visit};
+use super::round::{Few, Homes, Task, Visit};
 use super::{Home, Household, World, misbehave};
-use crate::network::{Unsent, fault};
+use crate::network::{Plan, fault};
 use crate::status::Work;
 
-/// The readings that a round's devices have taken.
-#[derive(Default)]
-pub struct Taken {
-    pub samples: Few<Sample>,
-    /// Those that they have sent through their concentrators, and that have yet to be put on their links.
-    pub unsent: Few<Unsent>,
-}
-
+/// Records their readings, and adds their next wakes to `plans`. `now_us` is the real time.
 #[inline(never)]
-pub fn wake(mut homes: Homes, world: &mut World, visits: &[Visit], round: &mut Round, taken: &mut Taken) {
-    let mut next = round.next.iter();
-    for visit in visits {
-        next.next().into_iter().for_each(|&index| homes.fetch(world, index, Half::Second));
-        let home = homes.at(visit.index);
+pub fn wake_fully(
+    mut homes: Homes,
+    world: &mut World,
+    visits: &[&Visit],
+    now_us: u64,
+    plans: &mut Few<Plan>,
+) {
+    let mut samples = Few::new();
+    for &visit in visits {
+        let (index, home) = (visit.index, homes.at(visit.index));
         if visit.task == Task::Wake {
+            home.claim_overload(world, index, visit.at_us);
             let Home { household, device } = home;
             let mut sampling =
-                Sampling { world, household, visit, now_us: round.now_us, taken, is_kept: false };
+                Sampling { world, household, visit, now_us, samples: &mut samples, is_kept: false };
             device.wake(visit.due, &mut sampling);
-            if sampling.is_kept {
+            if let (true, Some(sample)) = (sampling.is_kept, samples.last_mut()) {
                 // It goes in a live batch, and is recorded as if it were sent now. So the judge allows control no more.
-                let arrives_us = world.network.would_arrive(visit.due_us, visit.index);
-                taken.samples.last_mut().expect("it has been taken").arrives_us = arrives_us;
+                sample.arrives_us = world.network.would_arrive(visit.due_us, index);
             }
         }
-        if visit.task != Task::Nothing && home.plan_wake(world, visit.index, visit.at_us) <= round.now_us {
-            round.behind.push(visit.index);
+        plans.push(home.plan(world, (index, visit.at_us), |until| home.device.is_quiet_until(until)));
+    }
+    world.sampled(&samples);
+}
+
+impl Household {
+    /// A sample has changed the device's order.
+    #[inline(never)]
+    pub(super) fn on_checked(&mut self, world: &mut World, visit: &Visit, order: &Order) {
+        // A late sample can be from within a hold that has ended since.
+        if self.following {
+            self.obey(world, visit.index, visit.due_us, order);
+            world.acts(visit.index, visit.due_us, order.response_acted_on());
         }
     }
-    next.for_each(|&index| homes.fetch(world, index, Half::Second));
 }
 
 /// A device while it samples.
@@ -50,37 +58,9 @@ struct Sampling<'a> {
     visit: &'a Visit,
     /// The real time.
     now_us: u64,
-    taken: &'a mut Taken,
+    samples: &'a mut Few<Sample>,
     /// It has taken the last of the samples, and has not sent that.
     is_kept: bool,
-}
-
-impl Sampling<'_> {
-    /// Frames get onto a link in the order of their sending. So call this before any other does.
-    fn send_unsent(&mut self) {
-        let Taken { samples, unsent } = self.taken;
-        if unsent.last().is_some_and(|last| samples[last.place()].device == self.visit.index) {
-            self.world.network.send_samples(samples, unsent.pop().as_slice());
-        }
-    }
-
-    #[inline(never)]
-    fn send_reading_now(&mut self, path: Path<'_>, reading: Reading, key: &Key, is_fresh: bool) {
-        self.send_unsent();
-        let Visit { index, due_us, .. } = *self.visit;
-        let garbles = self.world.network.lines[index as usize].faults & fault::GARBLE != 0;
-        // An invalid reading goes out as it is, to be refused.
-        if garbles && (!is_fresh || reading.values.is_valid()) {
-            return misbehave::send_garbled(self.world, due_us, index, path, &reading.seal(key));
-        }
-        let arrives_us = self.world.network.send_reading(due_us, index, path, (&reading, key), 1);
-        self.taken
-            .samples
-            .last_mut()
-            .into_iter()
-            .filter(|_| is_fresh)
-            .for_each(|it| it.arrives_us = arrives_us);
-    }
 }
 
 impl Host for Sampling<'_> {
@@ -94,7 +74,6 @@ impl Host for Sampling<'_> {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
-        self.send_unsent();
         let Visit { index, at_us, due_us, .. } = *self.visit;
         if at_us < self.now_us
             && (!path.bundled || [Kind::Hello as u8, Kind::Vote as u8].contains(&(frame[0] & 0xF0)))
@@ -115,15 +94,19 @@ impl Host for Sampling<'_> {
 
     #[inline(always)]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
-        let Taken { samples, unsent } = self.taken;
-        let is_fresh = self.is_kept
-            && samples.last().is_some_and(|last| last.reading.head.time_ms == reading.head.time_ms);
-        self.is_kept &= !is_fresh;
-        let line = &self.world.network.lines[self.visit.index as usize];
-        match line.gateway().filter(|_| is_fresh && path.bundled && line.faults & fault::GARBLE == 0) {
-            Some(server) => unsent.push(Unsent::new(samples.len() - 1, server, *key)),
-            None => self.send_reading_now(path, Reading { ..*reading }, key, is_fresh),
+        let Visit { index, due_us, .. } = *self.visit;
+        let fresh = self
+            .samples
+            .last_mut()
+            .filter(|it| self.is_kept && it.reading.head.time_ms == reading.head.time_ms);
+        self.is_kept &= fresh.is_none();
+        let garbles = self.world.network.lines[index as usize].faults & fault::GARBLE != 0;
+        // An invalid reading goes out as it is, to be refused.
+        if garbles && (fresh.is_none() || reading.values.is_valid()) {
+            return misbehave::send_garbled(self.world, due_us, index, path, &reading.seal(key));
         }
+        let arrives_us = self.world.network.send_reading(due_us, index, path, (reading, key), 1);
+        fresh.into_iter().for_each(|sample| sample.arrives_us = arrives_us);
     }
 
     #[inline(always)]
@@ -141,27 +124,16 @@ impl Host for Sampling<'_> {
 
     #[inline(always)]
     fn note(&mut self, event: Event) {
-        let Visit { index, at_us, due_us, true_power_w, .. } = *self.visit;
+        let Visit { index, at_us, .. } = *self.visit;
         match event {
             Event::Sampled(reading) => {
-                let faults = self.world.network.lines[index as usize].faults;
+                let honest =
+                    self.world.network.lines[index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
                 self.world.hold(index, 1);
+                self.samples.push(Sample { honest, ..self.visit.sample(reading) });
                 self.is_kept = true;
-                self.taken.samples.push(Sample {
-                    device: index,
-                    reading,
-                    scheduled_us: due_us,
-                    now_us: at_us,
-                    honest: faults & (fault::STUCK | fault::GARBLE) == 0,
-                    arrives_us: None,
-                    true_power_w,
-                });
             }
-            // A late sample can be from within a hold that has ended since.
-            Event::Checked(order) if self.household.following => {
-                self.household.obey(self.world, index, due_us, &order);
-                self.world.acts(index, due_us, order.response_acted_on());
-            }
+            Event::Checked(order) => self.household.on_checked(self.world, self.visit, &order),
             Event::Forgotten(reading) => self.world.settle(index, at_us, &reading, Outcome::Forgotten),
             _ => {}
         }

@@ -98,6 +98,7 @@ impl Home {
             return;
         }
         world.network.lines[index as usize].set_gateway(None);
+        self.claim_overload(world, index, now_us);
         let planned = self.device.next_wake();
         let now = self.household.clock.read(now_us);
         self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));

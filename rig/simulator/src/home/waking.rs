@@ -4,19 +4,18 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
+use nordlicht_device::DeviceTime;
 use nordlicht_runtime::true_monotonic_us;
 
 use super::round::{Few, Half, Homes, ROUND, Round, Visit};
 use super::{Home, World};
-use crate::network::{Reader, fault};
+use crate::network::{Plan, Reader};
 use crate::wheel::{TICK_US, tick_after};
 
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
 const LONGEST_ALARM_US: i64 = 2_000_000;
 /// A nap's sample waits for its link's least delay and for its bundle. The device must stay quiet for longer.
 const QUIET_US: u64 = 80_000;
-/// A device that holds more readings is about to look for a gateway.
-const MOST_HELD_IN_CALM: u16 = 5;
 
 /// Wakes the homes whose `alarms` are still meant, at the real time.
 pub fn hear_alarms(
@@ -34,7 +33,8 @@ pub fn hear_alarms(
         for &(index, alarm) in some {
             let home = homes.at(index);
             if home.household.alarm == alarm {
-                home.fetch_outlying(world, index, true);
+                home.fetch_outlying(world, index);
+                home.prefetch_contacts();
                 visits.push(Visit::new(index, now_us, late_us));
             }
         }
@@ -67,7 +67,7 @@ pub fn end_naps(
             network.naps.end(index);
             visits.push(Visit::new(index, at_us, at_us - due_us));
         }
-        visits.iter().for_each(|visit| homes.at(visit.index).fetch_outlying(world, visit.index, false));
+        visits.iter().for_each(|visit| homes.at(visit.index).fetch_outlying(world, visit.index));
         let next = &rest[..rest.len().min(ROUND)];
         Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &mut visits);
         napping = rest;
@@ -88,13 +88,10 @@ fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
 impl Home {
     /// Fetches what only a home and its line can point to.
     #[inline(always)]
-    fn fetch_outlying(&self, World { network, .. }: &World, index: u32, is_awake: bool) {
+    fn fetch_outlying(&self, World { network, .. }: &World, index: u32) {
         let line = &network.lines[index as usize];
         network.letters.prefetch(&line.mailbox);
         self.prefetch_outlying(line);
-        if is_awake || line.faults & fault::OVERLOAD != 0 || line.held > MOST_HELD_IN_CALM {
-            self.prefetch_contacts();
-        }
     }
 
     /// Does all that has waited, up to `now_us`.
@@ -128,24 +125,38 @@ impl Home {
         }
     }
 
+    /// Lets the device nap, or sets its alarm. An earlier alarm is no longer meant.
     #[inline(never)]
     pub(super) fn set_alarm(&mut self, world: &mut World, index: u32, now_us: u64) {
-        self.plan_wake(world, index, now_us);
+        self.household.alarm = self.household.alarm.wrapping_add(1);
+        let (plan, mut is_awake) =
+            (self.plan(world, (index, now_us), |until| self.device.is_quiet_until(until)), false);
+        world.network.nap_all(&[plan], |_| is_awake = true);
+        if is_awake {
+            self.push_alarm(world, &plan);
+        }
     }
 
-    /// Lets the device nap, or sets its alarm. Returns when its next sample is due.
     #[inline(always)]
-    pub(super) fn plan_wake(&mut self, world: &mut World, index: u32, now_us: u64) -> u64 {
-        self.household.alarm = self.household.alarm.wrapping_add(1);
+    pub(super) fn push_alarm(&self, world: &mut World, plan: &Plan) {
+        world.alarms.push(tick_after(plan.due_us), (plan.home, self.household.alarm));
+    }
+
+    #[inline(always)]
+    pub(super) fn plan(
+        &self,
+        world: &World,
+        (home, now_us): (u32, u64),
+        is_quiet_until: impl FnOnce(DeviceTime) -> bool,
+    ) -> Plan {
         let clock = self.household.clock;
-        let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
-        let due_us = now_us.saturating_add_signed(wait_us);
+        let wait_us = clock.until(now_us, self.device.next_wake()).clamp(-LONGEST_ALARM_US, LONGEST_ALARM_US);
+        let due_us = now_us.wrapping_add_signed(wait_us);
         // An island sees at once what a sample makes a battery do.
-        let may_nap = !world.grid.has_island && self.device.is_quiet_until(clock.read(due_us + QUIET_US));
-        if !(may_nap && world.network.nap(index, due_us)) {
-            world.network.naps.end(index);
-            world.alarms.push(tick_after(due_us), (index, self.household.alarm));
+        Plan {
+            home,
+            due_us,
+            may_nap: !world.grid.has_island && is_quiet_until(clock.read(due_us + QUIET_US)),
         }
-        due_us
     }
 }

@@ -78,6 +78,11 @@ impl Concentrator {
     }
 
     #[inline]
+    pub fn takes_inflow(&self) -> bool {
+        self.faults.is_empty() && self.inflow.has_room()
+    }
+
+    #[inline]
     pub fn is_running(&self) -> bool {
         self.faults.iter().all(|(_, fault)| matches!(fault, ConcentratorFault::Cut { .. }))
     }

@@ -97,6 +97,12 @@ impl Line {
         self.heard_at == self.address
     }
 
+    /// Whether what it sends gets to its concentrator, and is no news there.
+    #[inline]
+    pub fn reaches_concentrator(&self) -> bool {
+        self.faults & fault::OFFLINE_OUT == 0 && self.is_heard()
+    }
+
     pub fn set_heard_at(&mut self, address: Option<u8>) {
         self.heard_at = address.unwrap_or(UNHEARD);
     }

@@ -23,6 +23,7 @@ use anyhow::ensure;
 use nordlicht_wire::{Ack, Hello, Welcome};
 pub use offered::Offered;
 
+pub use self::bundling::Plan;
 pub use self::commands::{CommandId, Commands, Parsed, Reader, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
@@ -34,7 +35,7 @@ pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
 pub use self::stamps::Stamps;
-pub use self::up::{Unsent, Uplinks};
+pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
 use crate::wheel::Tick;
 

@@ -72,38 +72,19 @@ impl Uplinks {
     }
 }
 
-/// A new reading that its device has sent through its concentrator.
-pub struct Unsent {
-    key: Key,
-    server: u16,
-    /// That of its sample, in a list.
-    place: u16,
-}
-
-impl Unsent {
-    #[inline(always)]
-    pub fn new(place: usize, server: u16, key: Key) -> Self {
-        Self { key, server, place: place as u16 }
-    }
-
-    #[inline(always)]
-    pub fn place(&self) -> usize {
-        self.place.into()
-    }
-}
-
 impl Network {
-    /// Puts readings on their links as of their samples' times, and notes in each sample when it will have crossed.
+    /// Puts new readings on their links, for their concentrators and known gateways, and notes in each sample when it will
+    /// have crossed. Each is sealed with the key in its place.
     #[inline(never)]
-    pub fn send_samples(&mut self, samples: &mut [Sample], unsent: &[Unsent]) {
-        for unsent in unsent {
-            let sample = &mut samples[unsent.place()];
+    pub fn send_samples(&mut self, samples: &mut [Sample], keys: &[Key]) {
+        for (sample, key) in samples.iter_mut().zip(keys) {
             let (sent_us, home, reading) = (sample.scheduled_us, sample.device, &sample.reading);
+            let server = self.lines[home as usize].gateway().expect("it is known");
             sample.arrives_us = if self.flows_in(home) {
-                self.flow_in(sent_us, home, unsent.server, Sent::Reading(reading, &unsent.key), 1)
+                self.flow_in(sent_us, home, server, Sent::Reading(reading, key), 1)
             } else {
-                let path = Path { server: &{ self.up.servers[usize::from(unsent.server)] }, bundled: true };
-                self.seal_and_send(sent_us, home, path, (*reading, &unsent.key), 1)
+                let path = Path { server: &{ self.up.servers[usize::from(server)] }, bundled: true };
+                self.seal_and_send(sent_us, home, path, (*reading, key), 1)
             };
         }
     }
@@ -156,13 +137,8 @@ impl Network {
     #[inline(always)]
     pub(super) fn flows_in(&self, home: u32) -> bool {
         let line = &self.lines[home as usize];
-        let Some(concentrator) = self.exchange.concentrators.get(usize::from(line.concentrator)) else {
-            return false;
-        };
-        line.faults & fault::OFFLINE_OUT == 0
-            && line.is_heard()
-            && concentrator.faults.is_empty()
-            && concentrator.inflow.has_room()
+        let concentrator = self.exchange.concentrators.get(usize::from(line.concentrator));
+        line.reaches_concentrator() && concentrator.is_some_and(|it| it.takes_inflow())
     }
 
     #[inline(always)]
