@@ -102,6 +102,14 @@ impl Held {
         self.rest >> STATUS_SHIFT == status as u64
     }
 
+    /// Calls `work` with it. That is compiled twice, so that the compiler can leave out much for the usual kind: unacked,
+    /// not carried, and for a whole window.
+    #[inline(always)]
+    pub(crate) fn by_kind<T>(self, mut work: impl FnMut(Self) -> T) -> T {
+        const KIND: u64 = 0xF3 << 56;
+        if self.rest & KIND == 0 { work(Self { rest: self.rest & !KIND, ..self }) } else { work(self) }
+    }
+
     #[inline]
     pub(crate) fn is_settled(&self) -> bool {
         self.rest >> STATUS_SHIFT >= Status::Saved as u64
@@ -177,6 +185,9 @@ pub(crate) fn first_from(backlog: &impl Backlog, time_ms: u64) -> usize {
     let (mut low, mut high) = (0, backlog.count());
     if high == 0 || backlog.at(0).time_ms() >= time_ms {
         return 0;
+    }
+    if backlog.at(high - 1).time_ms() < time_ms {
+        return high;
     }
     // However long the backlog is, most acks are for its newest readings.
     if high > NEWEST && backlog.at(high - NEWEST).time_ms() < time_ms {

@@ -7,6 +7,8 @@ use crate::tickets::{Stub, Watts, least};
 
 /// The windows between two greetings, until a ticket sets another pace.
 const ROUTINE: u16 = 100;
+/// The windows between two greetings that are needed, but in no hurry.
+const UNHURRIED: u32 = 16;
 /// A device in a hurry may greet before its turn so many times,
 const SPARE: u8 = 6;
 /// and may once more for each so many windows without hurry. So no trouble brings the relays a lasting storm.
@@ -37,7 +39,7 @@ impl Need {
         match self {
             Self::Urgent => Some([if is_eager { 4 } else { 16 }, 1]),
             Self::Changed => Some([8, 2]),
-            Self::Unhurried => Some([16, 16]),
+            Self::Unhurried => Some([UNHURRIED; 2]),
             Self::Routine => None,
         }
     }
@@ -123,8 +125,15 @@ pub(crate) struct Greeter {
 
 /// Neighbours share a concentrator, so those that sample together greet together, and their hellos fill its
 /// datagrams. Their ten groups are spread over a routine of 20 s or of 40, which keeps it subscribed.
+#[inline]
 fn offset(seat: Seat) -> u64 {
     u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7 + u64::from(phase_ms(seat) / 20) * 110
+}
+
+/// The first window from this one on in which a seat greets, if its need is [`Need::Unhurried`].
+#[inline]
+pub(crate) fn unhurried_turn(seat: Seat, from: Window) -> Window {
+    from.plus((from.0 + offset(seat)).wrapping_neg() % u64::from(UNHURRIED))
 }
 
 impl Greeter {
@@ -171,6 +180,10 @@ impl Greeter {
     /// Commands have stopped or come back, so it has all its spare greetings again.
     pub fn hurry(&mut self) {
         self.spent = 0;
+    }
+
+    pub fn lacks_answer(&self) -> bool {
+        self.pending != 0
     }
 
     /// How much it needs the answers that it lacks.

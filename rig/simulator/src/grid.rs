@@ -97,7 +97,9 @@ impl TrueGrid {
     pub fn measure(&mut self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> (f32, u16) {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
         // Until time 0 is known, it lies far ahead.
-        let ms = (at_us as i64 - self.zero_us.min(1 << 60) as i64).div_euclid(1000);
+        const BIAS_MS: u64 = 1 << 51;
+        let ms = (at_us + 1000 * BIAS_MS - self.zero_us.min(1 << 60)) / 1000;
+        let ms = ms as i64 - BIAS_MS as i64;
         let (span, past) = (meter.span(ms), &self.past[usize::from(zone)]);
         let (hz, mean_hz) = if past.level_from_ms <= *span.start() && ms < past.next_ms {
             (past.last_hz, past.last_hz)

@@ -12,7 +12,7 @@ use crate::backlog::{Status, first_from};
 use crate::{Backlog, DeviceTime, Host, Path};
 
 /// A shorter silence may be a gateway's failover, which needs no trials.
-const FAILOVER_MS: u64 = 8000;
+pub(super) const FAILOVER_MS: u64 = 8000;
 /// The windows between two first trials of the direct way. Each is a datagram, where a bundle has 31 readings.
 const FIRST_TRIALS: u64 = 50;
 /// The windows between two tries of the concentrator.
@@ -48,7 +48,16 @@ pub enum Way {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// Call it once a window, while no acks come or the concentrator is bypassed.
+    #[inline(always)]
+    pub(super) fn may_try_other_way(&self, now: DeviceTime) -> bool {
+        match self.way {
+            Way::Usual => now >= self.last_ack.plus_ms(FAILOVER_MS),
+            Way::Doubted => now >= self.last_ack.plus_ms(ACK_SILENCE_MS),
+            Way::Bypass => true,
+        }
+    }
+
+    /// Call it once a window, while it [may](Self::may_try_other_way).
     #[cold]
     pub(super) fn try_other_way(&mut self, now: DeviceTime, window: Window, host: &mut impl Host) {
         let turn = window.0 + u64::from(self.seat.index) + u64::from(self.seat.feeder);

@@ -8,10 +8,11 @@ use nordlicht_wire::{
     Welcome, Window, phase_ms,
 };
 
+use super::bypass::FAILOVER_MS;
 use super::headroom::has_changed;
 use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
 use crate::backlog::Status;
-use crate::greeter::{BOTH, Need, Situation};
+use crate::greeter::{BOTH, Need, Situation, unhurried_turn};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::tickets::Kept;
 use crate::{Backlog, DeviceTime, Event, Held, Host, NewKeys, Path, Stop, Withdrawn};
@@ -33,8 +34,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.schedule.synced && self.lacks_acks(now) && is_owner_silent() && window.0.is_multiple_of(2) {
             self.join(self.contacts().fallback, Servers::Gateways, host);
         }
-        let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
+        let Contacts { greeter, claim, .. } = self.contacts();
+        // A lack of acks alone is no cause to hurry, unless the device has something to tell.
+        let may_hurry = greeter.baseline_w.is_none() || claim.meter != Meter::Quick;
+        if now < self.greet_at.min(silent_from) && !may_hurry && unhurried_turn(self.seat, window) != window {
+            return;
+        }
+        let situation = self.situation(now);
         let has_just_fallen_silent = (silent_from..silent_from.plus_ms(2 * WINDOW_MS)).contains(&now);
         let Contacts { greeter, next_routine, standing, claim, .. } = self.contacts.borrow_mut();
         let is_back = standing.tickets.asked_after >= Some(greeter.last().at);
@@ -46,10 +53,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.greet(now, host);
         } else {
             // One that abstains must notice when it is heard again.
-            let may_rest =
-                situation.need == Need::Routine && !(claim.meter != Meter::Quick && situation.is_unheard);
-            let overdue = greeter.overdue_from(self.orders.ticket);
-            self.greet_at = if may_rest { overdue.min(*next_routine) } else { now };
+            let abstains = claim.meter != Meter::Quick && situation.is_unheard;
+            let rests_until = match situation.need {
+                _ if abstains || greeter.lacks_answer() => now,
+                Need::Routine => greeter.overdue_from(self.orders.ticket),
+                Need::Unhurried => self.schedule.local(unhurried_turn(self.seat, window).start_ms()),
+                Need::Changed | Need::Urgent => now,
+            };
+            self.greet_at = rests_until.min(*next_routine);
         }
     }
 
@@ -61,9 +72,25 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// gateway knows the present.
     #[inline(always)]
     pub(super) fn is_unheard(&self, time_ms: u64, for_ms: u64) -> bool {
+        self.backlog.count() > 0
+            && self.backlog.at(0).time_ms() + for_ms <= time_ms
+            && self.has_overdue(time_ms, for_ms)
+    }
+
+    #[inline(never)]
+    fn has_overdue(&self, time_ms: u64, for_ms: u64) -> bool {
         let is_due = |held: &Held| self.is_overdue(held, time_ms, for_ms);
-        let all = || (0..self.backlog.count()).map(|index| self.backlog.at(index));
-        all().next().is_some_and(is_due) && all().rev().take_while(|held| !held.is_settled()).any(is_due)
+        let newest_first = (0..self.backlog.count()).rev().map(|index| self.backlog.at(index));
+        is_due(self.backlog.at(0)) && newest_first.take_while(|held| !held.is_settled()).any(is_due)
+    }
+
+    /// Whether a lack of acks may make it greet by then, or try the way past its concentrator.
+    #[inline(always)]
+    pub(super) fn may_stray_by(&self, until: DeviceTime) -> bool {
+        let until_ms = self.schedule.time_ms(until);
+        let has_turn = || unhurried_turn(self.seat, self.schedule.next_window()).start_ms() <= until_ms;
+        until >= self.last_ack.plus_ms(FAILOVER_MS)
+            || has_turn() && (until >= self.last_ack.plus_ms(LOST_MS) || self.is_unheard(until_ms, LOST_MS))
     }
 
     fn situation(&self, now: DeviceTime) -> Situation {

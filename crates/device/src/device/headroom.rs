@@ -72,7 +72,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// The baselines that would mean no more to [`Self::set_claim`] than the present one, since they have changed from the
-    /// same stated ones. While the device only [wakes plainly](Self::wake_plainly), its host may keep those to itself.
+    /// same stated ones. While the device only [wakes plainly](Self::plain_wake), its host may keep those to itself.
     pub fn like_baselines_w(&self) -> RangeInclusive<i64> {
         let Contacts { claim, reporter, greeter, .. } = self.contacts();
         let (present_w, mut lowest_w, mut highest_w) = (i64::from(claim.baseline_w), i64::MIN, i64::MAX);

@@ -20,7 +20,7 @@ use nordlicht_wire::{
 };
 
 use self::bypass::Way;
-pub use self::plain::Plain;
+pub use self::plain::PlainWake;
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
 use crate::orders::{Orders, Standing, Switched};
@@ -216,8 +216,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             && self.order(until).is_some()
             && !self.turns_to_relays(until)
             && until < self.last_command.plus_ms(COMMAND_SILENCE_MS)
-            && until < self.last_ack.plus_ms(LOST_MS)
-            && !self.is_unheard(self.schedule.time_ms(until), LOST_MS)
+            && !self.may_stray_by(until)
     }
 
     /// Whether a command has given it cause to vote or greet. It touches only [`Self::COMMAND_BYTES`].
@@ -286,7 +285,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         } else if slot.leads {
             self.tend_headroom(now, Window::of_ms(slot.time_ms), host);
         }
-        if slot.leads && (unacked || self.way == Way::Bypass) {
+        if slot.leads && self.may_try_other_way(now) {
             self.try_other_way(now, Window::of_ms(slot.time_ms), host);
         }
         if slot.leads && self.must_seek(now, slot.time_ms) {

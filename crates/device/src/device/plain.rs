@@ -4,7 +4,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Reading, Values};
+use nordlicht_wire::{Reading, State, Values};
 
 use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS, Way};
 use crate::schedule::Slot;
@@ -12,45 +12,46 @@ use crate::{Backlog, DeviceTime};
 
 const _: () = assert!(ACK_SILENCE_MS <= RESEND_MS as u64, "while acks come in time, nothing is resent");
 
-/// What a plain wake has done.
-pub struct Plain {
-    /// It has been [sampled](crate::Event::Sampled). The host must send it to the device's gateway, through its concentrator.
-    pub reading: Reading,
-    /// The order in force has been [changed](crate::Event::Checked).
-    pub is_checked: bool,
-    /// [`Device::is_quiet_until`] holds for any time before this.
+/// A wake that is due, and in which the device will only take a reading and send that through its concentrator.
+pub struct PlainWake<'a, B, C> {
+    device: &'a mut Device<B, C>,
+    now: DeviceTime,
+    slot: Slot,
+    /// After it, [`Device::is_quiet_until`] holds for any time before this.
     pub quiet_until: DeviceTime,
 }
 
-impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// [`Self::wake`] for a host that has measured these values and can follow, if that would do no more than a [`Plain`]
-    /// says. Otherwise it does nothing, and the host must call [`Self::wake`].
+impl<B: Backlog, C: BorrowMut<Contacts>> PlainWake<'_, B, C> {
+    /// [`Device::wake`] for a host that can follow, and has measured these values anew. The host must send the reading,
+    /// which has been [sampled](crate::Event::Sampled). Also says whether the order has been [changed](crate::Event::Checked).
     #[inline(always)]
-    pub fn wake_plainly(&mut self, now: DeviceTime, values: Values) -> Option<Plain> {
+    pub fn sample(self, power_w: i32, frequency_mhz: u16, state: State) -> (Reading, bool) {
+        let Self { device, now, slot, .. } = self;
+        if device.backlog.count() == 0 {
+            device.last_ack = now;
+        }
+        (device.report_in, device.has_read) = (device.report_in - u8::from(slot.leads), true);
+        let (values, is_checked) = device.check(now, Values::new(power_w, frequency_mhz, state), true);
+        device.schedule.take_next();
+        (device.keep(now, &slot, values), is_checked)
+    }
+}
+
+impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
+    /// `None` if the host must call [`Self::wake`]. Otherwise the device follows a command.
+    #[inline(always)]
+    pub fn plain_wake(&mut self, now: DeviceTime) -> Option<PlainWake<'_, B, C>> {
         let slot = self.schedule.usual_at(now)?;
         let quiet_until = self.greet_at.min(self.last_command.plus_ms(COMMAND_SILENCE_MS));
-        let quiet_until = quiet_until.min(self.order(now)?.hold_until);
+        let quiet_until =
+            quiet_until.min(self.order(now)?.hold_until).min(now.plus_ms(LOST_MS - ACK_SILENCE_MS));
         let is_plain = now < quiet_until
             && !self.is_active(now)
             && self.way == Way::Usual
-            && !(self.batcher.is_on
-                || self.batcher.unsent > 0
-                || self.backlog.is_full()
-                || values.is_carried)
+            && !(self.batcher.is_on || self.batcher.unsent > 0 || self.backlog.is_full())
             && (self.report_in > 0 || !slot.leads)
             && self.is_answered(now, &slot);
-        if !is_plain {
-            return None;
-        }
-        if self.backlog.count() == 0 {
-            self.last_ack = now;
-        }
-        self.report_in -= u8::from(slot.leads);
-        self.has_read = true;
-        let (values, is_checked) = self.check(now, values, true);
-        self.schedule.take_next();
-        let quiet_until = quiet_until.min(now.plus_ms(LOST_MS - ACK_SILENCE_MS));
-        Some(Plain { reading: self.keep(now, &slot, values), is_checked, quiet_until })
+        is_plain.then_some(PlainWake { device: self, now, slot, quiet_until })
     }
 
     /// Whether its acks come in time and in order.

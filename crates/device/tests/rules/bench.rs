@@ -133,7 +133,7 @@ pub struct Bench {
     pub recalls: bool,
     pub life_s: u8,
     pub region: RegionId,
-    /// If it tries [`Device::wake_plainly`] first: how often that has been enough.
+    /// If it tries [`Device::plain_wake`] first: how often that has been enough.
     pub plain_wakes: Option<usize>,
     seq: u64,
 }
@@ -222,16 +222,19 @@ impl Bench {
         let Self { device, wires, now, .. } = self;
         let Some(count) = &mut self.plain_wakes else { return device.wake(*now, wires) };
         let next_values = wires.next_values;
-        let Some(plain) = wires.measure().and_then(|values| device.wake_plainly(*now, values)) else {
+        let values = wires.measure().filter(|values| !values.is_carried);
+        let (Some(values), Some(wake)) = (values, device.plain_wake(*now)) else {
             wires.next_values = next_values;
             return device.wake(*now, wires);
         };
+        let quiet_until = DeviceTime(wake.quiet_until.0 - 1);
+        let (reading, is_checked) = wake.sample(values.power_w, values.frequency_mhz, values.state);
         *count += 1;
-        assert!(device.is_quiet_until(DeviceTime(plain.quiet_until.0 - 1)));
-        wires.events.extend(device.order(*now).filter(|_| plain.is_checked).copied().map(Event::Checked));
-        wires.note(Event::Sampled(plain.reading));
+        assert!(device.is_quiet_until(quiet_until));
+        wires.events.extend(device.order(*now).filter(|_| is_checked).copied().map(Event::Checked));
+        wires.note(Event::Sampled(reading));
         let path = Path { bundled: true, ..device.attachment().unwrap().1 };
-        wires.send_reading(path, &plain.reading, device.telemetry_key());
+        wires.send_reading(path, &reading, device.telemetry_key());
     }
 
     fn answer(&mut self, until: DeviceTime) {

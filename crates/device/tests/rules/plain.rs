@@ -11,7 +11,8 @@ fn play(steps: &[(u8, u8)], plain_wakes: Option<usize>) -> Bench {
     let (mut acks_from, mut commands_from, mut allows_batches) = (0, 0, false);
     for (window, &(change, bits)) in (0..).zip(steps) {
         match change {
-            0 | 1 => acks_from = window + u32::from(bits % 20),
+            0 => acks_from = window + u32::from(bits % 10),
+            1 => acks_from = window + u32::from(bits % 60),
             2 => commands_from = window + u32::from(bits % 12),
             3 | 4 => bench.device.set_interval(Interval::from_bits(bits)),
             5 | 6 => bench.wires.meter_mhz = i16::from(bits % 3) * -100,
@@ -72,4 +73,14 @@ fn like_baselines_end_where_a_reading_no_longer_names_the_report() {
     assert_eq!([450, 550].map(&mut claim), [(450..=550, true), (450..=550, true)]);
     assert_eq!([551, 449].map(&mut claim), [(551..=i64::MAX, false), (i64::MIN..=449, false)]);
     assert_eq!(claim(500), (450..=550, true));
+}
+
+#[test]
+fn a_device_without_acks_is_quiet_between_its_greetings() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    let windows = [(); 38]
+        .map(|()| (bench.device.is_quiet_until(bench.device.next_wake()), bench.hellos(1, [false, true])[0]));
+    assert!(windows.iter().all(|&(is_quiet, hellos)| !is_quiet || hellos == 0));
+    assert!(windows.iter().any(|&(_, hellos)| hellos > 0));
+    assert!(windows.iter().filter(|(is_quiet, _)| *is_quiet).count() >= 33, "{windows:?}");
 }

@@ -4,12 +4,13 @@ use crate::Micros;
 use crate::devices::{Delay, Wait};
 
 const PRECISION_BITS: u32 = 7;
+const BARS: usize = (u32::BITS as usize - PRECISION_BITS as usize + 1) << PRECISION_BITS;
 
-pub struct Histogram<const STEP: Micros = 1>(Vec<u64>);
+pub struct Histogram<const STEP: Micros = 1>(Box<[u64; BARS]>);
 
 impl<const STEP: Micros> Default for Histogram<STEP> {
     fn default() -> Self {
-        Self(vec![0; bar(Micros::MAX) + 1])
+        Self(Box::new([0; BARS]))
     }
 }
 

@@ -23,6 +23,7 @@ use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 pub use self::readings::Settling;
 use self::readings::{Clock, Readings};
+use self::samples::Run;
 pub use self::samples::Sample;
 use self::steps::Steps;
 use self::streak::Streaks;
@@ -123,6 +124,7 @@ pub struct Recorder {
     watches: Vec<Watch>,
     clocks: Vec<Clock>,
     streaks: Streaks,
+    run: Run,
     readings: Readings,
     commands: Commands,
     steps: Steps,
@@ -173,6 +175,7 @@ impl Recorder {
             watches,
             devices: setup.devices,
             streaks: Streaks::default(),
+            run: Run::default(),
             lag: Histogram::default(),
             graces: VecDeque::new(),
             heard: vec![None; setup.regions.into()],
@@ -207,6 +210,7 @@ impl Recorder {
     /// Names the scenario's time 0 and its end, before they come. Record from the first sample on all the same.
     pub fn begin(&mut self, zero_us: u64, end_us: u64) {
         self.wrong_ways.end = end_us.min(Micros::MAX as u64) as Micros;
+        self.end_run();
         self.zero = zero_us as Micros;
         self.lag = Histogram::default();
     }
@@ -327,6 +331,7 @@ impl Recorder {
 
     pub fn into_part(mut self, now_us: u64) -> Part {
         self.end_streaks();
+        self.end_run();
         let mut part = self.part;
         part.summary.ended_us = now_us as Micros;
         part.heard.extend(self.heard.into_iter().flatten());

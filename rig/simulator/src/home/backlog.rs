@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use nordlicht_device::{Backlog, Held};
-use nordlicht_runtime::{prefetch, prefetch_bytes};
+use nordlicht_runtime::{prefetch, prefetch_at};
 
 /// Enough for what a device holds between two acks, at the usual interval.
 const INLINE: usize = 8;
+const PER_LINE: usize = 64 / size_of::<Held>();
 /// A spilled backlog goes back once so many readings in a row would have fitted. A fast device's only dips below that.
 const SHORT_RUN: u8 = 2 * INLINE as u8;
 
@@ -43,8 +44,11 @@ impl ShortBacklog {
         let Self::Spilled { all, .. } = self else { return };
         let (Some(oldest), Some(last)) = (all.front(), all.back()) else { return };
         prefetch(oldest);
-        prefetch_bytes(last, size_of::<Held>()..size_of::<Held>() + 1);
-        all.iter().rev().take(newest()).step_by(64 / size_of::<Held>()).for_each(prefetch);
+        prefetch(last);
+        prefetch_at(std::slice::from_ref(last), 1);
+        for line in 1..=newest().min(all.len() - 1) / PER_LINE {
+            prefetch(&all[all.len() - 1 - line * PER_LINE]);
+        }
     }
 
     /// Makes room for as many again, more or less. Backlogs fill in step during an outage, and would stall

@@ -37,6 +37,12 @@ impl Clock {
         DeviceTime(run_us.wrapping_add(self.offset_us))
     }
 
+    /// When it reads `reading`, if it doesn't drift.
+    #[inline(always)]
+    pub fn true_us(self, reading: DeviceTime) -> Option<u64> {
+        (self.drift_ppm == 0).then(|| reading.0.wrapping_sub(self.offset_us))
+    }
+
     /// The true time from `now_us` until it reads `reading`, which is not positive once it has.
     #[inline(always)]
     pub fn until(self, now_us: u64, reading: DeviceTime) -> i64 {

@@ -11,7 +11,6 @@ mod obeying;
 mod reporting;
 mod round;
 mod sampling;
-mod untold;
 mod visit;
 mod waking;
 
@@ -32,7 +31,6 @@ pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
-use self::untold::Untold;
 pub use self::waking::{end_naps, hear_alarms};
 use crate::grid::TrueGrid;
 use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
@@ -117,11 +115,20 @@ impl World {
         }
     }
 
-    /// They must already count as held.
-    #[inline]
-    fn sampled(&mut self, samples: &[Sample]) {
-        self.status.live.sampled += samples.len() as u64;
-        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(samples));
+    #[inline(never)]
+    fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
+        self.status.live.sampled += 1;
+        self.hold(home, 1);
+        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(home as usize, reading, sample));
+    }
+
+    #[cold]
+    fn defer(&mut self, until_us: u64, home: u32, activation: i16) {
+        if self.deferred.len() < MAX_DEFERRED {
+            self.deferred.push_back((until_us, home, activation));
+        } else {
+            self.status.overflows += 1;
+        }
     }
 
     /// A device gives up a reading that has no verdict.
@@ -141,7 +148,7 @@ impl World {
     }
 }
 
-/// What the simulator keeps about a device. What a command needs comes last, next to the same of the device.
+/// What the simulator keeps about a device.
 #[repr(C)]
 pub struct Household {
     pub appliance: Appliance,
@@ -159,9 +166,7 @@ pub struct Household {
     acked: bool,
     /// While its home is overloaded: the draws on top that need no new claim, in watts.
     claimed_w: Range<u16>,
-    next_cache_line: [u64; 0],
     clock: Clock,
-    untold: Untold,
     powered: bool,
     following: bool,
 }
@@ -170,10 +175,9 @@ impl Household {
     /// The appliance follows an activation from now on.
     #[inline(always)]
     fn activate(&mut self, world: &mut World, index: u32, now_us: u64, activation: i16) {
-        if self.untold.is_full() || world.grid.has_island {
-            self.activate_now(world, index, now_us, activation);
-        } else {
-            self.untold.push(now_us, activation);
+        match world.grid.extra_delay_us(self.zone) {
+            0 => self.steer(world, |appliance| appliance.follow(now_us, activation)),
+            delay_us => world.defer(now_us + delay_us, index, activation),
         }
     }
 
@@ -183,28 +187,16 @@ impl Household {
         self.activate(world, index, now_us, order.activation());
     }
 
-    #[inline(never)]
-    fn activate_now(&mut self, world: &mut World, index: u32, now_us: u64, activation: i16) {
-        self.tell_appliance(world);
-        match world.grid.extra_delay_us(self.zone) {
-            0 => self.steer(world, |appliance| appliance.follow(now_us, activation)),
-            _ if world.deferred.len() >= MAX_DEFERRED => world.status.overflows += 1,
-            delay_us => world.deferred.push_back((now_us + delay_us, index, activation)),
-        }
-    }
-
+    /// What its home draws on top.
     #[inline(always)]
-    fn tell_appliance(&mut self, world: &mut World) {
-        if !self.untold.is_empty() {
-            self.tell_all(world);
-        }
+    fn extra_w(&self, faults: u8, overload_w: &[f32]) -> f32 {
+        if faults & fault::OVERLOAD == 0 { 0.0 } else { overload_w[usize::from(self.feeder)] }
     }
 
-    #[cold]
-    fn tell_all(&mut self, world: &mut World) {
-        for (at_us, activation) in self.untold.take(self.appliance.at_us) {
-            self.steer(world, |appliance| appliance.follow(at_us, activation));
-        }
+    /// Whether its device needs no new claim, though its home may draw this on top.
+    #[inline(always)]
+    fn has_claimed(&self, faults: u8, extra_w: f32) -> bool {
+        faults & fault::OVERLOAD == 0 || self.claimed_w.contains(&(extra_w as u16))
     }
 
     /// Changes the appliance's target, and the sum of its zone's batteries with it.
@@ -252,8 +244,7 @@ pub struct Home {
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
-const _: () =
-    assert!(size_of::<Home>() <= 8 * 64 && COMMAND_BYTES.start == 64 && COMMAND_BYTES.end <= 5 * 64);
+const _: () = assert!(size_of::<Home>() <= 8 * 64 && COMMAND_BYTES.end <= 5 * 64);
 
 /// What to prefetch for one kind of visit.
 #[derive(Clone, Copy, PartialEq)]
@@ -266,8 +257,7 @@ pub enum Footprint {
 }
 
 /// The part of a home that a command usually touches.
-pub const COMMAND_BYTES: Range<usize> =
-    offset_of!(Household, clock)..offset_of!(Home, device) + Firmware::COMMAND_BYTES;
+pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Home, device) + Firmware::COMMAND_BYTES;
 
 impl Home {
     /// It starts without power. `charge` is in fifteenths, and counts for a battery.
@@ -293,12 +283,10 @@ impl Home {
             alarm: 0,
             feeder: feeder.1,
             zone,
-            untold: Untold::default(),
             meter_draws,
             meter_kind,
             battery,
             claimed_w: 0..0,
-            next_cache_line: [],
             powered: false,
             seated: false,
             acked: false,
@@ -355,7 +343,6 @@ impl Home {
         world.status.live.attached -= u64::from(std::mem::take(&mut household.acked));
         household.alarm = household.alarm.wrapping_add(1);
         household.set_following(world, false);
-        household.untold = Untold::default();
         household.steer(world, Appliance::switch_off);
         world.papers[index as usize].replay = None;
         world.network.power_off(index);
@@ -376,24 +363,39 @@ impl Home {
     /// An overload has raised its demand or has ended, or the level of its battery has moved.
     #[inline(never)]
     pub fn update_claim(&mut self, world: &World, index: u32, now_us: u64) {
-        let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
-        let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
+        let extra_w = self.household.extra_w(world.network.lines[index as usize].faults, &world.overload_w);
         let claim =
             self.household.appliance.claim(extra_w, &self.household.battery, world.factory.battery_wh);
         self.device.set_claim(self.household.clock.read(now_us), claim);
+        self.household.claimed_w = 0..0;
+    }
+
+    /// For any `work` in which the device may state its baseline.
+    #[inline(always)]
+    fn with_claim<T>(
+        &mut self,
+        world: &mut World,
+        index: u32,
+        now_us: u64,
+        work: impl FnOnce(&mut Self, &mut World) -> T,
+    ) -> T {
+        let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
+        if is_overloaded {
+            self.update_claim(world, index, now_us);
+        }
+        let outcome = work(self, world);
+        if is_overloaded {
+            self.note_claimed();
+        }
+        outcome
+    }
+
+    #[inline(never)]
+    fn note_claimed(&mut self) {
         // Both ends keep a watt clear of the rounding.
         let (lowest_w, highest_w) = self.device.like_baselines_w().into_inner();
         let on_top = |baseline_w: i64| baseline_w as f32 - self.household.appliance.schedule_w;
         self.household.claimed_w = (on_top(lowest_w) + 2.0) as u16..(on_top(highest_w) - 1.0) as u16;
-    }
-
-    /// Call it before the device may state its baseline. The next sample then brings another claim too.
-    #[inline(always)]
-    fn claim_overload(&mut self, world: &World, index: u32, now_us: u64) {
-        if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
-            self.update_claim(world, index, now_us);
-            self.household.claimed_w = 0..0;
-        }
     }
 
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {
@@ -408,7 +410,7 @@ impl Home {
     }
 
     /// A second step of prefetching, for when the home itself has been fetched.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_outlying(&self, line: &Line) {
         self.device.backlog().prefetch(|| if line.mailbox.is_empty() { 0 } else { 32 });
         if let Some((last, meter, gateway)) = self.device.batching_contacts() {
@@ -416,12 +418,6 @@ impl Home {
             prefetch(meter);
             prefetch(gateway);
         }
-    }
-
-    /// Whether a command that changes its order would touch its appliance.
-    #[inline]
-    pub fn is_told_at_once(&self) -> bool {
-        self.household.untold.is_full()
     }
 
     #[inline]

@@ -1,52 +1,104 @@
-//! Wakes the devices that do nothing but report through their concentrators.
+//! Wakes the devices that do nothing but report through their concentrators, which is most of a simulator's work.
+//!
+//! It takes the steps of [`sampling`](super::sampling) that such a device needs, with all that neighbours share looked up
+//! once. Whatever else a home may need is left until the loop has ended.
 
 use nordlicht_record::Sample;
-use nordlicht_wire::{Mode, Values};
 
-use super::World;
-use super::round::{Few, Half, Homes, Task, Visit};
-use crate::network::{Plan, fault};
+use super::round::{Few, Homes, Round, Visit};
+use super::waking::QUIET_US;
+use super::{WINDOW_US, World};
+use crate::network::fault;
 
-/// Sends and records their readings, and adds their next wakes to `plans`. It leaves the rest of the visits in `others`.
+/// A home that has reported, and can't simply nap again.
+struct Sequel<'a> {
+    visit: &'a Visit,
+    due_us: u64,
+    is_checked: bool,
+    must_move: bool,
+}
+
+/// Leaves in `others` the visits that it can't make.
 #[inline(never)]
-pub fn wake_plainly<'a>(
+pub fn report<'a>(
     mut homes: Homes,
     world: &mut World,
     visits: &'a [Visit],
-    next: &[u32],
-    (plans, others): (&mut Few<Plan>, &mut Few<&'a Visit>),
+    round: &mut Round,
+    others: &mut Few<&'a Visit>,
 ) {
-    let (mut next, mut samples, mut keys) = (next.iter(), Few::new(), Few::new());
+    let World {
+        network, grid, recorder, status, rng, gaussian, factory, overload_w, sample_until_us, ..
+    } = world;
+    let (mut next, mut sequels, mut count) = (round.next.iter(), Few::new(), 0);
+    // An island sees at once what a sample makes a battery do.
+    let inlet = visits.first().filter(|_| !grid.has_island).and_then(|first| network.inlet(first.index));
+    let Some(mut inlet) = inlet else {
+        next.for_each(|&index| homes.fetch(&network.lines, recorder, index));
+        return others.extend(visits);
+    };
     for visit in visits {
-        next.next().into_iter().for_each(|&index| homes.fetch(world, index, Half::Second));
-        let (index, home) = (visit.index, homes.at(visit.index));
-        let line = &world.network.lines[index as usize];
-        let is_stuck = line.faults & fault::STUCK != 0;
-        // This tells the compiler that they are neither carried nor a fault's.
-        let usual =
-            |it: Values| Values::new(it.power_w, it.frequency_mhz, it.state.with_mode(Mode::Scheduled));
-        let values = visit.values.filter(|_| line.gateway().is_some() && line.faults & fault::GARBLE == 0);
-        let Some(plain) = values.and_then(
-            #[inline(always)]
-            |values| home.device.wake_plainly(visit.due, usual(values)),
-        ) else {
-            if visit.task != Task::Nothing {
-                home.prefetch_contacts();
-                others.push(visit);
-            }
+        next.next().into_iter().for_each(|&index| homes.fetch(inlet.lines(), recorder, index));
+        let Visit { index, at_us, .. } = *visit;
+        let super::Home { household, device } = homes.at(index);
+        let line = &inlet.lines()[index as usize];
+        let (faults, interval, due) = (line.faults, line.interval, device.next_wake());
+        let Some(due_us) = household.clock.true_us(due) else {
+            others.push(visit);
             continue;
         };
-        world.hold(index, 1);
-        samples.push(Sample { honest: !is_stuck, ..visit.sample(plain.reading) });
-        keys.push(*home.device.telemetry_key());
-        plans.push(home.plan(world, (index, visit.at_us), |until| until < plain.quiet_until));
-        if plain.is_checked {
-            std::hint::cold_path();
-            let order = home.device.order(visit.due).expect("a plain wake has one");
-            home.household.on_checked(world, visit, order);
+        let extra_w = household.extra_w(faults, overload_w);
+        let is_plain = inlet.takes(line)
+            && (faults == 0 || faults & fault::STUCK == 0 && household.has_claimed(faults, extra_w))
+            && at_us.wrapping_sub(due_us) < WINDOW_US
+            && due_us < *sample_until_us
+            && household.following;
+        device.set_interval(interval);
+        // A device whose hold ends before its visit must be seen to fall back.
+        let wake =
+            device.plain_wake(due).filter(|wake| is_plain && at_us - due_us < wake.quiet_until.0 - due.0);
+        let Some(wake) = wake else {
+            others.push(visit);
+            continue;
+        };
+
+        let (_, mhz) = grid.measure(household.zone, due_us, (household.meter_kind, household.meter_draws));
+        let measured =
+            household.measure_power((due_us, interval), extra_w, (gaussian, rng.u64(..)), factory.battery_wh);
+        let quiet_until = wake.quiet_until;
+        let (reading, is_checked) = wake.sample(measured.power_w, mhz, measured.state);
+
+        let arrives_us = inlet.send_new(due_us, index, &reading, device.telemetry_key());
+        count += 1;
+        status.live.unacked += u64::from(faults & fault::UNREACHABLE == 0);
+        if let Some(recorder) = recorder {
+            let true_power_w = measured.true_power_w;
+            let sample =
+                Sample { scheduled_us: due_us, now_us: at_us, honest: true, arrives_us, true_power_w };
+            recorder.sampled(index as usize, &reading, sample);
+        }
+
+        let (next_due, must_move) = (device.next_wake(), measured.must_move);
+        let next_us = due_us.wrapping_add(next_due.0.wrapping_sub(due.0));
+        let is_quiet = !is_checked && !must_move && next_due.0 + QUIET_US < quiet_until.0;
+        if !(is_quiet && inlet.nap(index, next_us)) {
+            sequels.push(Sequel { visit, due_us, is_checked, must_move });
+        } else if next_us <= round.now_us {
+            round.behind.push(index);
         }
     }
-    next.for_each(|&index| homes.fetch(world, index, Half::Second));
-    world.network.send_samples(&mut samples, &keys);
-    world.sampled(&samples);
+    next.for_each(|&index| homes.fetch(inlet.lines(), recorder, index));
+    inlet.close();
+    status.live.sampled += count;
+
+    for Sequel { visit: &Visit { index, at_us, .. }, due_us, is_checked, must_move } in sequels {
+        let home = homes.at(index);
+        if is_checked && let Some(order) = home.device.order(home.household.clock.read(due_us)) {
+            home.household.on_checked(world, index, due_us, order);
+        }
+        if must_move {
+            home.move_level(world, index, due_us);
+        }
+        round.plan(home, world, index, at_us);
+    }
 }

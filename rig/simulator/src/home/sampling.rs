@@ -1,4 +1,4 @@
-//! Wakes the devices that do more than report, and is the firmware that each finds around itself meanwhile.
+//! Wakes any device, and is the firmware that it finds around itself meanwhile.
 
 use std::net::SocketAddr;
 
@@ -6,80 +6,162 @@ use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, Kind, Reading, Values};
 
-use super::round::{Few, Homes, Task, Visit};
-use super::{Home, Household, World, misbehave};
-use crate::network::{Plan, fault};
+use super::round::{Round, Visit};
+use super::{Home, Household, WINDOW_US, World, misbehave};
+use crate::network::fault;
 use crate::status::Work;
 
-/// Records their readings, and adds their next wakes to `plans`. `now_us` is the real time.
-#[inline(never)]
-pub fn wake_fully(
-    mut homes: Homes,
-    world: &mut World,
-    visits: &[&Visit],
-    now_us: u64,
-    plans: &mut Few<Plan>,
-) {
-    let mut samples = Few::new();
-    for &visit in visits {
-        let (index, home) = (visit.index, homes.at(visit.index));
-        if visit.task == Task::Wake {
-            home.claim_overload(world, index, visit.at_us);
-            let Home { household, device } = home;
-            let mut sampling =
-                Sampling { world, household, visit, now_us, samples: &mut samples, is_kept: false };
-            device.wake(visit.due, &mut sampling);
-            if let (true, Some(sample)) = (sampling.is_kept, samples.last_mut()) {
-                // It goes in a live batch, and is recorded as if it were sent now. So the judge allows control no more.
-                sample.arrives_us = world.network.would_arrive(visit.due_us, index);
-            }
+/// A device that is later than this skips the windows that it has missed, or a stall would never end.
+/// So does one whose cluster time has leapt.
+const MAX_CATCH_UP_US: i64 = 1_000_000;
+
+impl Home {
+    /// Takes the sample that is due, and plans the next.
+    #[inline(never)]
+    pub(super) fn wake(
+        &mut self,
+        world: &mut World,
+        &Visit { index, at_us, late_us }: &Visit,
+        round: &mut Round,
+    ) {
+        let (mut due, clock) = (self.device.next_wake(), self.household.clock);
+        // Its drill is over. Commands stop with the readings, and the whole fleet would ask the relays why.
+        if at_us - late_us - WINDOW_US > world.sample_until_us
+            && world.network.lines[index as usize].held == 0
+        {
+            return;
         }
-        plans.push(home.plan(world, (index, visit.at_us), |until| home.device.is_quiet_until(until)));
+        let mut early_us = clock.until(at_us, due);
+        if early_us <= if at_us < world.grid.zero_us { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } {
+            std::hint::cold_path();
+            world.late(Work::Samples, late_us, 1);
+            due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);
+            early_us = clock.until(at_us, due).min(0);
+        }
+        if early_us <= 0 {
+            let times = Times { now_us: round.now_us, at_us, due_us: at_us.wrapping_add_signed(early_us) };
+            self.with_claim(
+                world,
+                index,
+                at_us,
+                #[inline(always)]
+                |home, world| home.sample(world, index, times, due),
+            );
+        }
+        round.plan(self, world, index, at_us);
     }
-    world.sampled(&samples);
+
+    #[inline(always)]
+    fn sample(&mut self, world: &mut World, index: u32, times: Times, due: DeviceTime) {
+        let Self { household, device } = self;
+        let follows = device.order(household.clock.read(times.at_us)).is_some();
+        if household.following && !follows {
+            // The appliance falls back with this sample.
+            world.acts(index, times.at_us, 0);
+        }
+        household.set_following(world, follows);
+        device.set_interval(world.network.lines[index as usize].interval);
+        let mut sampling =
+            Sampling { world, household, index, times, true_power_w: 0, must_move: false, fresh: None };
+        device.wake(due, &mut sampling);
+        if let Some(reading) = sampling.fresh {
+            // It goes in a live batch, and is recorded as if it were sent now. So the judge allows control no more.
+            let arrives_us = sampling.world.network.would_arrive(times.due_us, index);
+            sampling.record(&reading, arrives_us);
+        }
+        if sampling.must_move {
+            self.move_level(world, index, times.due_us);
+        }
+    }
 }
 
 impl Household {
     /// A sample has changed the device's order.
     #[inline(never)]
-    pub(super) fn on_checked(&mut self, world: &mut World, visit: &Visit, order: &Order) {
+    pub(super) fn on_checked(&mut self, world: &mut World, index: u32, due_us: u64, order: &Order) {
         // A late sample can be from within a hold that has ended since.
         if self.following {
-            self.obey(world, visit.index, visit.due_us, order);
-            world.acts(visit.index, visit.due_us, order.response_acted_on());
+            self.obey(world, index, due_us, order);
+            world.acts(index, due_us, order.response_acted_on());
         }
     }
+}
+
+/// The real time, the time at which the visit counts as made, and the time for which the sample was scheduled.
+#[derive(Clone, Copy)]
+struct Times {
+    now_us: u64,
+    at_us: u64,
+    due_us: u64,
 }
 
 /// A device while it samples.
 struct Sampling<'a> {
     world: &'a mut World,
     household: &'a mut Household,
-    visit: &'a Visit,
-    /// The real time.
-    now_us: u64,
-    samples: &'a mut Few<Sample>,
-    /// It has taken the last of the samples, and has not sent that.
-    is_kept: bool,
+    index: u32,
+    times: Times,
+    true_power_w: i32,
+    must_move: bool,
+    /// The reading that it has just taken, until that is recorded.
+    fresh: Option<Reading>,
+}
+
+impl Sampling<'_> {
+    #[inline(always)]
+    fn record(&mut self, reading: &Reading, arrives_us: Option<u64>) {
+        let honest =
+            self.world.network.lines[self.index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
+        let Self { times: Times { at_us: now_us, due_us: scheduled_us, .. }, true_power_w, .. } = *self;
+        self.world.sampled(
+            self.index,
+            reading,
+            Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
+        );
+    }
 }
 
 impl Host for Sampling<'_> {
     fn now(&mut self) -> DeviceTime {
-        self.household.clock.read(self.visit.at_us)
+        self.household.clock.read(self.times.at_us)
     }
 
     #[inline(always)]
     fn measure(&mut self) -> Option<Values> {
-        self.visit.values
+        let Self { world, household, index, times: Times { due_us, .. }, .. } = self;
+        if *due_us >= world.sample_until_us {
+            return None;
+        }
+        let (hz, mut mhz) =
+            world.grid.measure(household.zone, *due_us, (household.meter_kind, household.meter_draws));
+        if !household.following {
+            household.steer(world, |appliance| appliance.fall_back(*due_us, hz));
+        }
+        let (line, random) = (&world.network.lines[*index as usize], world.rng.u64(..));
+        if line.faults & fault::STUCK != 0 {
+            mhz = world.papers[*index as usize].stuck_mhz;
+        }
+        if line.faults & fault::GARBLE != 0 && random >> 62 == 0 {
+            mhz = misbehave::ABSURD_MHZ;
+        }
+        let extra_w = household.extra_w(line.faults, &world.overload_w);
+        let measured = household.measure_power(
+            (*due_us, line.interval),
+            extra_w,
+            (world.gaussian, random),
+            world.factory.battery_wh,
+        );
+        (self.true_power_w, self.must_move) = (measured.true_power_w, measured.must_move);
+        Some(Values::new(measured.power_w, mhz, measured.state))
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
-        let Visit { index, at_us, due_us, .. } = *self.visit;
-        if at_us < self.now_us
+        let (index, Times { now_us, at_us, due_us }) = (self.index, self.times);
+        if at_us < now_us
             && (!path.bundled || [Kind::Hello as u8, Kind::Vote as u8].contains(&(frame[0] & 0xF0)))
         {
             // Something that it heard in its nap has made it speak up.
-            self.world.late(Work::FramesUp, self.now_us - due_us, 1);
+            self.world.late(Work::FramesUp, now_us - due_us, 1);
         }
         if self.world.network.lines[index as usize].faults & fault::GARBLE == 0 {
             self.world.network.send(due_us, index, path, frame);
@@ -89,24 +171,24 @@ impl Host for Sampling<'_> {
     }
 
     fn flashed_relay(&self, number: u32) -> SocketAddr {
-        self.world.flashed_relay(self.visit.index, number)
+        self.world.flashed_relay(self.index, number)
     }
 
     #[inline(always)]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
-        let Visit { index, due_us, .. } = *self.visit;
-        let fresh = self
-            .samples
-            .last_mut()
-            .filter(|it| self.is_kept && it.reading.head.time_ms == reading.head.time_ms);
-        self.is_kept &= fresh.is_none();
-        let garbles = self.world.network.lines[index as usize].faults & fault::GARBLE != 0;
+        let (index, due_us) = (self.index, self.times.due_us);
+        let fresh = self.fresh.take_if(|it| it.head.time_ms == reading.head.time_ms).is_some();
+        let faults = self.world.network.lines[index as usize].faults;
         // An invalid reading goes out as it is, to be refused.
-        if garbles && (fresh.is_none() || reading.values.is_valid()) {
-            return misbehave::send_garbled(self.world, due_us, index, path, &reading.seal(key));
+        let arrives_us = if faults & fault::GARBLE == 0 || fresh && !reading.values.is_valid() {
+            self.world.network.send_reading(due_us, index, path, (reading, key), 1)
+        } else {
+            misbehave::send_garbled(self.world, due_us, index, path, &reading.seal(key));
+            None
+        };
+        if fresh {
+            self.record(reading, arrives_us);
         }
-        let arrives_us = self.world.network.send_reading(due_us, index, path, (reading, key), 1);
-        fresh.into_iter().for_each(|sample| sample.arrives_us = arrives_us);
     }
 
     #[inline(always)]
@@ -115,25 +197,19 @@ impl Host for Sampling<'_> {
     }
 
     fn key_list(&self) -> u16 {
-        self.world.papers[self.visit.index as usize].key_list
+        self.world.papers[self.index as usize].key_list
     }
 
     fn save_stop(&mut self, stop: Stop) {
-        self.world.papers[self.visit.index as usize].stop = stop;
+        self.world.papers[self.index as usize].stop = stop;
     }
 
     #[inline(always)]
     fn note(&mut self, event: Event) {
-        let Visit { index, at_us, .. } = *self.visit;
+        let (index, Times { at_us, due_us, .. }) = (self.index, self.times);
         match event {
-            Event::Sampled(reading) => {
-                let honest =
-                    self.world.network.lines[index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
-                self.world.hold(index, 1);
-                self.samples.push(Sample { honest, ..self.visit.sample(reading) });
-                self.is_kept = true;
-            }
-            Event::Checked(order) => self.household.on_checked(self.world, self.visit, &order),
+            Event::Sampled(reading) => self.fresh = Some(reading),
+            Event::Checked(order) => self.household.on_checked(self.world, index, due_us, &order),
             Event::Forgotten(reading) => self.world.settle(index, at_us, &reading, Outcome::Forgotten),
             _ => {}
         }

@@ -4,18 +4,17 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
-use nordlicht_device::DeviceTime;
 use nordlicht_runtime::true_monotonic_us;
 
-use super::round::{Few, Half, Homes, ROUND, Round, Visit};
+use super::round::{Few, Homes, ROUND, Round, Visit};
 use super::{Home, World};
-use crate::network::{Plan, Reader};
+use crate::network::Reader;
 use crate::wheel::{TICK_US, tick_after};
 
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
 const LONGEST_ALARM_US: i64 = 2_000_000;
 /// A nap's sample waits for its link's least delay and for its bundle. The device must stay quiet for longer.
-const QUIET_US: u64 = 80_000;
+pub(super) const QUIET_US: u64 = 80_000;
 
 /// Wakes the homes whose `alarms` are still meant, at the real time.
 pub fn hear_alarms(
@@ -40,7 +39,7 @@ pub fn hear_alarms(
         }
         // One that naps from now on is left to its sweep.
         let (next, behind) = (&indices(alarms.get(end..).unwrap_or_default()), &mut Vec::new());
-        Round { now_us, next, behind }.play(&mut homes, world, known, &mut visits);
+        Round { now_us, next, behind }.play(&mut homes, world, known, &visits);
     }
 }
 
@@ -69,7 +68,7 @@ pub fn end_naps(
         }
         visits.iter().for_each(|visit| homes.at(visit.index).fetch_outlying(world, visit.index));
         let next = &rest[..rest.len().min(ROUND)];
-        Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &mut visits);
+        Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &visits);
         napping = rest;
         if napping.is_empty() {
             again = std::mem::take(&mut behind);
@@ -80,9 +79,7 @@ pub fn end_naps(
 }
 
 fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
-    for half in [Half::First, Half::Second] {
-        indices.iter().for_each(|&index| homes.fetch(world, index, half));
-    }
+    indices.iter().for_each(|&index| homes.fetch(&world.network.lines, &world.recorder, index));
 }
 
 impl Home {
@@ -114,7 +111,7 @@ impl Home {
     fn end_nap(&mut self, world: &mut World, known: &mut Reader, index: u32, (due_us, now_us): (u64, u64)) {
         world.network.naps.end(index);
         let round = Round { now_us, next: &[], behind: &mut Vec::new() };
-        round.play(&mut Homes::one(self, index), world, known, &mut [Visit::new(index, due_us, 0)]);
+        round.play(&mut Homes::one(self, index), world, known, &[Visit::new(index, due_us, 0)]);
     }
 
     /// Sets an alarm in the place of its nap, if what it has just heard calls for that.
@@ -125,38 +122,19 @@ impl Home {
         }
     }
 
-    /// Lets the device nap, or sets its alarm. An earlier alarm is no longer meant.
+    /// Lets the device nap, or sets its alarm. Returns when its next sample is due.
     #[inline(never)]
-    pub(super) fn set_alarm(&mut self, world: &mut World, index: u32, now_us: u64) {
+    pub(super) fn set_alarm(&mut self, world: &mut World, index: u32, now_us: u64) -> u64 {
         self.household.alarm = self.household.alarm.wrapping_add(1);
-        let (plan, mut is_awake) =
-            (self.plan(world, (index, now_us), |until| self.device.is_quiet_until(until)), false);
-        world.network.nap_all(&[plan], |_| is_awake = true);
-        if is_awake {
-            self.push_alarm(world, &plan);
-        }
-    }
-
-    #[inline(always)]
-    pub(super) fn push_alarm(&self, world: &mut World, plan: &Plan) {
-        world.alarms.push(tick_after(plan.due_us), (plan.home, self.household.alarm));
-    }
-
-    #[inline(always)]
-    pub(super) fn plan(
-        &self,
-        world: &World,
-        (home, now_us): (u32, u64),
-        is_quiet_until: impl FnOnce(DeviceTime) -> bool,
-    ) -> Plan {
         let clock = self.household.clock;
-        let wait_us = clock.until(now_us, self.device.next_wake()).clamp(-LONGEST_ALARM_US, LONGEST_ALARM_US);
-        let due_us = now_us.wrapping_add_signed(wait_us);
+        let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
+        let due_us = now_us.saturating_add_signed(wait_us);
         // An island sees at once what a sample makes a battery do.
-        Plan {
-            home,
-            due_us,
-            may_nap: !world.grid.has_island && is_quiet_until(clock.read(due_us + QUIET_US)),
+        let may_nap = !world.grid.has_island && self.device.is_quiet_until(clock.read(due_us + QUIET_US));
+        if !(may_nap && world.network.nap(index, due_us)) {
+            world.network.naps.end(index);
+            world.alarms.push(tick_after(due_us), (index, self.household.alarm));
         }
+        due_us
     }
 }

@@ -62,15 +62,6 @@ pub struct Sweep {
     next_nap: Option<Tick>,
 }
 
-/// A device's next sample.
-#[derive(Clone, Copy)]
-pub struct Plan {
-    pub home: u32,
-    pub due_us: u64,
-    /// The device itself is quiet.
-    pub may_nap: bool,
-}
-
 impl Concentrator {
     /// Adds frames of one kind to the bundle for `server`.
     fn push(&mut self, at_us: u64, server: SocketAddr, (frames, len): (&[u8], usize), outlet: &mut Outlet) {
@@ -134,33 +125,16 @@ impl Network {
         });
     }
 
-    /// Lets devices nap through their next samples, but for those that need them on time, or whose links or concentrators do.
+    /// Lets a device nap through its sample at `due_us`, unless its link or its concentrator needs it on time.
     #[inline(always)]
-    pub fn nap_all(&mut self, mut plans: &[Plan], mut stays_awake: impl FnMut(&Plan)) {
-        let Self { lines, naps, trips, exchange, .. } = self;
-        while let Some(first) = plans.first() {
-            let index = lines[first.home as usize].concentrator;
-            let concentrator = exchange.concentrators.get(usize::from(index)).filter(|it| it.takes_inflow());
-            let mut earliest = Tick::MAX;
-            while let [plan, rest @ ..] = plans
-                && let line = &lines[plan.home as usize]
-                && line.concentrator == index
-            {
-                let shows = tick_after(plan.due_us) + trips.least(line.link);
-                let is_plain = line.faults & (fault::GARBLE | fault::HOLD | fault::OFFLINE_IN) == 0
-                    && line.reaches_concentrator();
-                if plan.may_nap && is_plain && concentrator.is_some() && naps.begin(plan.home, shows) {
-                    earliest = earliest.min(shows);
-                } else {
-                    naps.end(plan.home);
-                    stays_awake(plan);
-                }
-                plans = rest;
-            }
-            if let Some(concentrator) = concentrator.filter(|_| earliest < Tick::MAX) {
-                let sweep_us = &mut exchange.sweep_us[usize::from(index)];
-                *sweep_us = leaves_us(earliest.max(concentrator.inflow.swept)).min(*sweep_us);
-            }
+    pub fn nap(&mut self, home: u32, due_us: u64) -> bool {
+        let line = &self.lines[home as usize];
+        let shows = tick_after(due_us) + self.trips.least(line.link);
+        line.faults & fault::BARS_NAPS == 0 && self.flows_in(home) && self.naps.begin(home, shows) && {
+            let index = usize::from(line.concentrator);
+            let leaves_us = leaves_us(shows.max(self.exchange.concentrators[index].inflow.swept));
+            self.exchange.sweep_us[index] = self.exchange.sweep_us[index].min(leaves_us);
+            true
         }
     }
 

@@ -17,6 +17,8 @@ pub mod fault {
     pub const GARBLE: u8 = 1 << 5;
     pub const STUCK: u8 = 1 << 6;
     pub const OVERLOAD: u8 = 1 << 7;
+    /// Under these a device is woken on time.
+    pub const BARS_NAPS: u8 = GARBLE | HOLD | OFFLINE_IN | OFFLINE_OUT;
     /// Under these no reading can be acked.
     pub const UNREACHABLE: u8 = OFF | OFFLINE_OUT | OFFLINE_IN | DROP_ACKS | GARBLE;
 }

@@ -6,6 +6,7 @@ mod concentrator;
 mod directory;
 mod down;
 mod inflow;
+mod inlet;
 mod line;
 mod mailbox;
 mod naps;
@@ -23,7 +24,6 @@ use anyhow::ensure;
 use nordlicht_wire::{Ack, Hello, Welcome};
 pub use offered::Offered;
 
-pub use self::bundling::Plan;
 pub use self::commands::{CommandId, Commands, Parsed, Reader, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;

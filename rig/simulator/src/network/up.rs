@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use nordlicht_device::{LONGEST_FRAME, Path};
-use nordlicht_record::Sample;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
 use super::bundling::{Scratch, leaves_us};
@@ -73,22 +72,6 @@ impl Uplinks {
 }
 
 impl Network {
-    /// Puts new readings on their links, for their concentrators and known gateways, and notes in each sample when it will
-    /// have crossed. Each is sealed with the key in its place.
-    #[inline(never)]
-    pub fn send_samples(&mut self, samples: &mut [Sample], keys: &[Key]) {
-        for (sample, key) in samples.iter_mut().zip(keys) {
-            let (sent_us, home, reading) = (sample.scheduled_us, sample.device, &sample.reading);
-            let server = self.lines[home as usize].gateway().expect("it is known");
-            sample.arrives_us = if self.flows_in(home) {
-                self.flow_in(sent_us, home, server, Sent::Reading(reading, key), 1)
-            } else {
-                let path = Path { server: &{ self.up.servers[usize::from(server)] }, bundled: true };
-                self.seal_and_send(sent_us, home, path, (*reading, key), 1)
-            };
-        }
-    }
-
     /// Puts a frame on a device's link, and returns when it will have crossed.
     #[inline(always)]
     pub fn send(&mut self, sent_us: u64, home: u32, path: Path<'_>, bytes: &[u8]) -> Option<u64> {
@@ -125,6 +108,13 @@ impl Network {
         copies: u8,
     ) -> Option<u64> {
         self.send_copies(sent_us, home, path, &reading.seal(key), copies)
+    }
+
+    /// Call it whenever a device may have changed the gateway that its readings go to.
+    #[inline]
+    pub fn check_gateway(&mut self, home: u32, present: Option<&SocketAddr>) {
+        let line = &mut self.lines[home as usize];
+        line.set_gateway(line.gateway().filter(|&known| self.up.servers.get(usize::from(known)) == present));
     }
 
     /// When a frame would have crossed a device's link, if it were sent now and not lost.

@@ -60,8 +60,6 @@ fn fetch_more(
     } else if network.nap_over(index, now_us).is_some() {
         network.letters.prefetch(&line.mailbox);
         prefetch_bytes(home, 0..size_of::<Home>());
-    } else if home.is_told_at_once() {
-        prefetch_bytes(home, 0..COMMAND_BYTES.start);
     }
     let is_busy = line.faults & fault::OVERLOAD != 0 || line.held > MOST_HELD_IN_CALM;
     if footprint == Footprint::All || footprint == Footprint::Quiet && is_busy {
