@@ -7,6 +7,7 @@
 extern crate nordlicht_runtime;
 
 pub mod cli;
+mod clock;
 mod flash;
 mod grid;
 mod home;

@@ -87,6 +87,9 @@ pub struct World {
     pub sample_until_us: u64,
     /// By the shard's own numbering of feeders: what each overloaded home draws on top.
     pub overload_w: Vec<f32>,
+    /// No visit takes the short way of [`reporting`].
+    #[cfg(test)]
+    pub wakes_all_fully: bool,
 }
 
 impl World {

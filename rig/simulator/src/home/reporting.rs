@@ -27,9 +27,11 @@ pub fn report<'a>(
     round: &mut Round,
     others: &mut Few<&'a Visit>,
 ) {
-    let World {
-        network, grid, recorder, status, rng, gaussian, factory, overload_w, sample_until_us, ..
-    } = world;
+    #[cfg(test)]
+    if world.wakes_all_fully {
+        return others.extend(visits);
+    }
+    let World { network, grid, recorder, status, gaussian, factory, overload_w, sample_until_us, .. } = world;
     let (mut next, mut sequels, mut count) = (round.next.iter(), Few::new(), 0);
     // An island sees at once what a sample makes a battery do.
     let inlet = visits.first().filter(|_| !grid.has_island).and_then(|first| network.inlet(first.index));
@@ -63,8 +65,7 @@ pub fn report<'a>(
         };
 
         let (_, mhz) = grid.measure(household.zone, due_us, (household.meter_kind, household.meter_draws));
-        let measured =
-            household.measure_power((due_us, interval), extra_w, (gaussian, rng.u64(..)), factory.battery_wh);
+        let measured = household.measure_power((due_us, interval), extra_w, gaussian, factory.battery_wh);
         let quiet_until = wake.quiet_until;
         let (reading, is_checked) = wake.sample(measured.power_w, mhz, measured.state);
 

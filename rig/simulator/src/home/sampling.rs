@@ -137,18 +137,18 @@ impl Host for Sampling<'_> {
         if !household.following {
             household.steer(world, |appliance| appliance.fall_back(*due_us, hz));
         }
-        let (line, random) = (&world.network.lines[*index as usize], world.rng.u64(..));
+        let line = &world.network.lines[*index as usize];
         if line.faults & fault::STUCK != 0 {
             mhz = world.papers[*index as usize].stuck_mhz;
         }
-        if line.faults & fault::GARBLE != 0 && random >> 62 == 0 {
+        if line.faults & fault::GARBLE != 0 && world.rng.u8(..4) == 0 {
             mhz = misbehave::ABSURD_MHZ;
         }
         let extra_w = household.extra_w(line.faults, &world.overload_w);
         let measured = household.measure_power(
             (*due_us, line.interval),
             extra_w,
-            (world.gaussian, random),
+            world.gaussian,
             world.factory.battery_wh,
         );
         (self.true_power_w, self.must_move) = (measured.true_power_w, measured.must_move);

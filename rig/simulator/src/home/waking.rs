@@ -4,10 +4,9 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
-use nordlicht_runtime::true_monotonic_us;
-
 use super::round::{Few, Homes, ROUND, Round, Visit};
 use super::{Home, World};
+use crate::clock::true_monotonic_us;
 use crate::network::Reader;
 use crate::wheel::{TICK_US, tick_after};
 

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
 
-use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::{Interval, WINDOW_MS};
 
 use super::work::visit;
 use super::{Feeder, Shard};
+use crate::clock::true_monotonic_us;
 use crate::home::{Footprint, World};
 use crate::network::{ADDRESSES, CommandId, fault};
 use crate::protocol::Fault;

@@ -3,6 +3,8 @@
 mod faults;
 mod running;
 mod setup;
+#[cfg(test)]
+mod stage;
 mod work;
 
 use std::ops::Range;

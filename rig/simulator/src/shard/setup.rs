@@ -7,12 +7,13 @@ use std::sync::Arc;
 use fastrand::Rng;
 use nordlicht_core::Settings;
 use nordlicht_record::{Recorder, Setup, Watched, trace_one_in};
-use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
+use nordlicht_runtime::advise_huge_pages;
 use nordlicht_scenario::{Draws, Fleet, Gaussian, Meter, MeterKind, Scenario};
 use nordlicht_wire::{Class, DeviceId, Seat, phase_ms};
 
 use super::faults::Faults;
 use super::{Feeder, Shard};
+use crate::clock::true_monotonic_us;
 use crate::grid::{TrueGrid, law};
 use crate::home::{Appliance, Factory, Home, Papers, World};
 use crate::layout::{Piece, worst_rate_and_flood};
@@ -147,6 +148,8 @@ impl Shard {
             unseated: 0,
             sample_until_us: u64::MAX,
             overload_w: vec![0.0; feeders.len()],
+            #[cfg(test)]
+            wakes_all_fully: false,
         };
 
         let now_us = true_monotonic_us();

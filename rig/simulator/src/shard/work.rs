@@ -1,8 +1,9 @@
 //! A shard's work, in short turns, so that nothing waits long behind something less urgent.
 
-use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes, true_monotonic_us};
+use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes};
 
 use super::Shard;
+use crate::clock::true_monotonic_us;
 use crate::grid::law;
 use crate::home::{COMMAND_BYTES, Footprint, Home, World, end_naps, hear_alarms};
 use crate::network::{Downlinks, fault};

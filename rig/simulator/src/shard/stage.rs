@@ -1,0 +1,244 @@
+//! A shard on a clock of the test's own, with one socket that plays a relay and a gateway.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::Path;
+use std::sync::Arc;
+
+use nordlicht_record::Part;
+use nordlicht_scenario::{DeviceEffect, Scenario};
+use nordlicht_wire::*;
+
+use super::{Instruction, Shard};
+use crate::clock::TEST_US;
+use crate::layout::Piece;
+use crate::network::Verifier;
+use crate::plan::{Keys, Plan};
+use crate::protocol::{Fault, Order};
+
+const START_US: u64 = 1_000_000_000;
+const CLUSTER_US: u64 = 1_800_000_000_000_000;
+const RELAY_BOOT: u64 = 9;
+const CLUSTER: &str =
+    "[cluster]\ngateways = 2\naggregators = 1\ncontrollers = 1\nrelays = 1\ncoordinators = 1";
+
+#[derive(Default)]
+struct Feeder {
+    concentrator: Option<SocketAddr>,
+    unacked: Vec<Reading>,
+}
+
+pub struct Stage {
+    shard: Shard,
+    socket: UdpSocket,
+    signing: SigningKey,
+    /// By device: its telemetry and control keys.
+    keys: Vec<[Key; 2]>,
+    feeders: Vec<Feeder>,
+    now_us: u64,
+    /// What commands ask from now on.
+    pub response: i16,
+    /// The sum of the prints of the readings that have come, by the millisecond.
+    pub prints: BTreeMap<u64, u32>,
+}
+
+impl Stage {
+    /// `fleet` has the lines of a scenario's `[fleet]`, and what follows them.
+    pub fn new(fleet: &str) -> Self {
+        TEST_US.set(Some(START_US));
+        let text = format!("seed = 3\nduration_s = 60\n{CLUSTER}\n[fleet]\nregions = 1\n{fleet}");
+        let scenario = Scenario::parse(&text, Path::new("stage.toml")).unwrap();
+        let (socket, signing) = (UdpSocket::bind("127.0.0.1:0").unwrap(), SigningKey::from_bytes(&[3; 32]));
+        socket.set_nonblocking(true).unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 8 << 20).unwrap();
+        let plan = Plan {
+            feeders: scenario.fleet.feeder_ids().collect(),
+            scenario,
+            endless: false,
+            index: 0,
+            host: String::new(),
+            max_threads: 1,
+            boots_per_s: None,
+            relays: vec![socket.local_addr().unwrap()],
+            keys: Keys { masters: vec![[[1; 32], [2; 32]]], ..Keys::default() },
+            flash: Default::default(),
+            record: Some(Default::default()),
+        };
+        let fleet = &plan.scenario.fleet;
+        let pieces = Vec::from_iter(
+            fleet.feeder_ids().map(|feeder| Piece { feeder, devices: fleet.devices_on(feeder) }),
+        );
+        let keys = (0..fleet.devices).map(|device| plan.keys.of_device(fleet.id(device), 0)).collect();
+        let verifier = Arc::new(Verifier::new(signing.verifying_key()));
+        let mut shard = Shard::new(Arc::new(plan), 0, &pieces, 1, verifier, 1000).unwrap();
+        shard.schedule_boots();
+        let feeders = pieces.iter().map(|_| Feeder::default()).collect();
+        Self { shard, socket, signing, keys, feeders, now_us: START_US, response: 0, prints: BTreeMap::new() }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.shard.obey(self.now_us, Instruction { order: Arc::new(order), boot: None });
+    }
+
+    pub fn start(&mut self) {
+        self.order(Order::Start { zero_us: self.now_us });
+    }
+
+    pub fn strike(&mut self, id: u32, devices: std::ops::Range<u32>, effect: DeviceEffect) {
+        self.order(Order::Begin {
+            id,
+            fault: Fault::Devices { devices: [devices].into_iter().collect(), effect },
+        });
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now_us += 1000;
+            TEST_US.set(Some(self.now_us));
+            self.shard.tick(self.now_us, 1000, &mut Vec::new());
+            let mut is_new = true;
+            while self.shard.work(std::mem::take(&mut is_new)) | self.receive() {}
+            self.send();
+        }
+    }
+
+    pub fn finish(mut self) -> Part {
+        let Shard { homes, world, .. } = &mut self.shard;
+        (0..).zip(homes).for_each(|(index, home)| home.finish(world, index, self.now_us));
+        self.shard.world.recorder.unwrap().into_part(self.now_us)
+    }
+
+    /// Says whether anything came.
+    #[inline(never)]
+    fn receive(&mut self) -> bool {
+        let (mut buffer, mut has_come) = ([0; MAX_DATAGRAM], false);
+        while let Ok((len, from)) = self.socket.recv_from(&mut buffer) {
+            has_come = true;
+            for (kind, frame) in frames(&buffer[..len]).flatten() {
+                match kind {
+                    Kind::Hello => self.welcome(frame, from),
+                    Kind::Reading => self.take_reading(frame),
+                    _ => {}
+                }
+            }
+        }
+        has_come
+    }
+
+    fn take_reading(&mut self, frame: &[u8]) {
+        let seat = Kind::Reading.seat(frame).unwrap();
+        let reading =
+            Reading::open(frame, &self.keys[self.shard.plan.scenario.fleet.device(seat) as usize][0])
+                .unwrap();
+        let prints = self.prints.entry(self.now_us).or_default();
+        *prints = prints.wrapping_add(reading.print());
+        self.feeders[usize::from(seat.feeder)].unacked.push(reading);
+    }
+
+    fn welcome(&mut self, frame: &[u8], from: SocketAddr) {
+        let device = Hello::peek(frame).unwrap().device;
+        let (key, seat) = (self.keys[device as usize][1], self.shard.plan.scenario.fleet.seat(device));
+        let (Hello { boot, counter, bundled, .. }, own) =
+            (Hello::open(frame, &key).unwrap(), [self.socket.local_addr().unwrap(); 2]);
+        if bundled {
+            self.feeders[usize::from(seat.feeder)].concentrator = Some(from);
+        }
+        let (ticket, rank) =
+            (Some(Ticket { roll: 1, number: counter, life_s: 120 }), (device % 1000).min(255) as u8);
+        let place = Place { seat, feeder: seat.feeder, region: 0, rank, gateways: own, relays: own, ticket };
+        let welcome = Welcome {
+            device,
+            boot,
+            counter,
+            relay_boot: RELAY_BOOT,
+            relay_clock: Mono(self.now_us),
+            cluster_time: ClusterTime(CLUSTER_US + self.now_us),
+            version: 1,
+            place: Some(place),
+        };
+        self.socket.send_to(&welcome.seal(&key, self.now_us.into()), from).unwrap();
+    }
+
+    /// Commands go to all feeders every 320 ms. Each gets its acks every 800 ms.
+    #[inline(never)]
+    fn send(&mut self) {
+        let ms = self.now_us / 1000;
+        if ms.is_multiple_of(320) {
+            let head = CommandHead {
+                last_feeder: u16::MAX,
+                fence: Fence { epoch: Epoch(1), seq: ms },
+                frequency_mhz: 50_000u16.wrapping_add_signed(-self.response / 5),
+                response: self.response,
+                classes: 15,
+                quota: Vote::RESTING_QUOTA,
+                estimate_mhz: 50_000,
+                hold_ms: 2000,
+                accept_us: 200_000,
+                ..CommandHead::default()
+            };
+            let anchors =
+                [1, 2, 3, RELAY_BOOT].map(|clock| Anchor { clock, issued: Mono(self.now_us), slack_us: 500 });
+            let (counted, mut buffer) = ([Counted { roll: 1, up_to: u32::MAX }], [0; MAX_DATAGRAM]);
+            let command = Command::sign(&head, &anchors, &[], &counted, &self.signing, &mut buffer);
+            self.feeders
+                .iter()
+                .filter_map(|feeder| feeder.concentrator)
+                .for_each(|to| drop(self.socket.send_to(command, to)));
+        }
+        for (_, feeder) in
+            (0..).zip(&mut self.feeders).filter(|(number, _)| (ms + 37 * number).is_multiple_of(800))
+        {
+            let mut saved = std::mem::take(&mut feeder.unacked);
+            saved.sort_by_key(|it| (it.head.seat.phase(), it.head.time_ms));
+            let mut acks = Vec::<Ack>::new();
+            for Reading { head, values } in saved {
+                let print = values.print(head.time_ms, head.interval);
+                match acks.last_mut().filter(|ack| ack.seat == head.seat && head.window() < ack.end()) {
+                    Some(ack) if ack.covers(head.window(), head.slot()) => {}
+                    Some(ack) => {
+                        ack.slots |= 1 << (8 * (head.window().0 - ack.first.0) + u64::from(head.slot()));
+                        ack.fingerprint = ack.fingerprint.wrapping_add(print);
+                    }
+                    None => acks.push(Ack::of(&head, print, Verdict::Saved, Credit::whole(2))),
+                }
+            }
+            let key = |ack: &Ack| &self.keys[self.shard.plan.scenario.fleet.device(ack.seat) as usize][0];
+            for some in acks.chunks(MAX_DATAGRAM / Ack::LEN) {
+                let datagram = Vec::from_iter(some.iter().flat_map(|ack| ack.seal(key(ack), ms)));
+                self.socket.send_to(&datagram, feeder.concentrator.unwrap()).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() {
+    let [full, short] = [true, false].map(|wakes_all_fully| {
+        let mut stage = Stage::new("devices = 200\nfeeders = 2\nlinks = \"ideal\"\nbattery_wh = 40\n[[grid]]\nat = 1.0\nuntil = 2.5\nhz = 49.8");
+        stage.shard.world.wakes_all_fully = wakes_all_fully;
+        stage.run_ms(2500);
+        stage.start();
+        stage.strike(1, 50..150, DeviceEffect::Rate { interval: Interval::Ms50 });
+        stage.strike(2, 100..200, DeviceEffect::Overload { factor: 1.2 });
+        stage.strike(3, 20..30, DeviceEffect::Stuck { hz: 50.1 });
+        stage.strike(4, 30..60, DeviceEffect::DropAcks);
+        stage.run_ms(1000);
+        // The devices follow that, and overrule it once the frequency is back.
+        stage.response = 1000;
+        stage.run_ms(2000);
+        stage.order(Order::End { id: 4 });
+        stage.order(Order::End { id: 1 });
+        stage.run_ms(3000);
+        (std::mem::take(&mut stage.prints), stage.finish())
+    });
+    let Part { summary, windows, readings, .. } = &short.1;
+    assert!(summary.acked > 8000 && summary.applied > 3000 && !readings.is_empty(), "{summary:?}");
+    assert!(windows.iter().any(|window| window.batteries_full_up > 0));
+    assert!(full.0 == short.0, "the gateway got other readings, or at other times");
+    let rows = |part: &Part| {
+        let mut rows = Vec::from_iter(format!("{part:?}").split(['{', '}']).map(String::from));
+        rows.sort();
+        rows
+    };
+    assert_eq!(rows(&full.1).into_iter().zip(rows(&short.1)).find(|(full, short)| full != short), None);
+}
