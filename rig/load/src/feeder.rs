@@ -39,7 +39,8 @@ impl Default for Outgoing {
 }
 
 struct Device {
-    key: Key,
+    index: u32,
+    phase: u8,
     /// A bit for each window, modulo [`REMEMBERED`].
     unacked: u128,
 }
@@ -49,9 +50,11 @@ pub struct Feeder {
     pub gateway: SocketAddr,
     /// Of the last route that it followed.
     map_version: u64,
+    /// Both in the order in which they sample, so that a bundle reads its memory in one stretch.
     devices: Vec<Device>,
-    /// Each device's phase and index, in the order in which they sample.
-    order: Vec<(u8, u32)>,
+    keys: Vec<Key>,
+    /// By seat: its place in that order.
+    places: Vec<u32>,
     /// From the first that it has sampled to the last.
     windows: Option<Range<Window>>,
     noise: fastrand::Rng,
@@ -63,20 +66,23 @@ pub struct Feeder {
 
 impl Feeder {
     pub fn new(id: FeederId, gateway: SocketAddr, keys: impl Iterator<Item = Key>) -> Self {
-        let devices = Vec::from_iter(keys.map(|key| Device { key, unacked: 0 }));
-        let phases = (0..devices.len() as u32).map(|index| (phase_ms(Seat { feeder: id, index }), index));
-        let mut order = Vec::from_iter(phases);
-        order.sort_unstable();
-        let noise = fastrand::Rng::with_seed(id.into());
+        let device = |index| Device { index, phase: phase_ms(Seat { feeder: id, index }), unacked: 0 };
+        let mut all = Vec::from_iter((0..).map(device).zip(keys));
+        all.sort_by_key(|(device, _)| device.phase);
+        let (devices, keys): (Vec<_>, _) = all.into_iter().unzip();
+        let mut places = vec![0; devices.len()];
+        (0..).zip(&devices).for_each(|(place, device)| places[device.index as usize] = place);
+        let (noise, sent) = (fastrand::Rng::with_seed(id.into()), BTreeMap::new());
         Self {
             id,
             gateway,
             map_version: 0,
             devices,
-            order,
+            keys,
+            places,
             windows: None,
             noise,
-            sent: BTreeMap::new(),
+            sent,
             is_served: false,
         }
     }
@@ -85,12 +91,13 @@ impl Feeder {
     pub fn sample(&mut self, window: Window, phases: Range<u8>, flood: Flood, out: &mut Outgoing) -> u64 {
         let windows = self.windows.get_or_insert(window..window);
         windows.end = window.plus(1);
-        let place = |phase| self.order.partition_point(|it| it.0 < phase);
-        let due = &self.order[place(phases.start)..place(phases.end)];
-        // The cipher would stall on a frame that has just been written, and on a key that is not in the cache.
-        let (mut frames, mut keys) = (vec![[0; Reading::LEN]; due.len()], Vec::with_capacity(due.len()));
-        for (&(phase, index), frame) in due.iter().zip(&mut frames) {
-            let (seat, device) = (Seat { feeder: self.id, index }, &mut self.devices[index as usize]);
+        let [start, end] =
+            [phases.start, phases.end].map(|phase| self.devices.partition_point(|it| it.phase < phase));
+        let (due, keys) = (&mut self.devices[start..end], &self.keys[start..end]);
+        let mut frames = vec![[0; Reading::LEN]; due.len()];
+        for ((device, key), frame) in due.iter_mut().zip(keys).zip(&mut frames) {
+            let (Device { index, phase, .. }, seat) =
+                (*device, Seat { feeder: self.id, index: device.index });
             let baseline_w = (index * 37 % 1000) as i32 - 500;
             if window == windows.start || (window.0 + u64::from(index)).is_multiple_of(REPORT_EVERY) {
                 let headroom = Headroom { baseline_w, up_w: 3000, down_w: 3000 }.into();
@@ -102,7 +109,7 @@ impl Feeder {
                     connection: Default::default(),
                     headroom,
                 };
-                out.frames.bundle(self.gateway, &report.seal(&device.key));
+                out.frames.bundle(self.gateway, &report.seal(key));
             }
             let time_ms = window.start_ms() + u64::from(phase);
             let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
@@ -114,10 +121,9 @@ impl Feeder {
                 is_carried: false,
             };
             Reading { head, values }.draft_into(frame);
-            keys.push(device.key);
             device.unacked |= 1 << (window.0 % REMEMBERED);
         }
-        nordlicht_cipher::seal_all(&mut frames, &keys);
+        nordlicht_cipher::seal_all(&mut frames, keys);
         let sent = self.sent.entry(phases.start).or_default();
         let replayed = sent.iter().skip(REPLAY_AGE - 1);
         if flood.is_mixed {
@@ -142,22 +148,22 @@ impl Feeder {
 
     /// Calls `saved` with the sample time of each reading that this ack is the first to cover.
     pub fn on_ack(&mut self, index: u32, frame: &[u8], mut saved: impl FnMut(u64)) {
-        let (Some(device), Some(sampled)) = (self.devices.get_mut(index as usize), &self.windows) else {
-            return;
-        };
-        let Ok(ack @ Ack { verdict: Verdict::Saved, .. }) = Ack::open(frame, &device.key) else { return };
+        let (Some(&place), Some(sampled)) = (self.places.get(index as usize), &self.windows) else { return };
+        let (device, key) = (&mut self.devices[place as usize], &self.keys[place as usize]);
+        let Ok(ack @ Ack { verdict: Verdict::Saved, .. }) = Ack::open(frame, key) else { return };
         for window in ack.first.max(sampled.end.minus(REMEMBERED)).0..ack.end().min(sampled.end).0 {
             let bit = 1 << (window % REMEMBERED);
             if device.unacked & bit != 0 && ack.covers(Window(window), 0) {
                 device.unacked ^= bit;
-                saved(Window(window).start_ms() + u64::from(phase_ms(ack.seat)));
+                saved(Window(window).start_ms() + u64::from(device.phase));
             }
         }
     }
 
     /// One device's route moves the whole feeder.
     pub fn on_route(&mut self, index: u32, frame: &[u8]) {
-        let route = self.devices.get(index as usize).and_then(|device| Route::open(frame, &device.key).ok());
+        let route =
+            self.places.get(index as usize).and_then(|&at| Route::open(frame, &self.keys[at as usize]).ok());
         if let Some(route) = route.filter(|route| route.version >= self.map_version) {
             (self.gateway, self.map_version) = (route.addresses[0], route.version);
         }
