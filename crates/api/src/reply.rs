@@ -692,7 +692,11 @@ pub struct Status {
     pub regions: Vec<Region>,
     /// Feeders of which some readings are not known to be on two running gateways.
     pub one_copy: Vec<u16>,
-    /// Those of them of which some readings are on no running gateway. They are lost unless one returns.
+    /// Those of them whose readings were all saved on two gateways that still run. Their owner and copy have only yet
+    /// to compare them, as for some seconds after a move.
+    #[serde(default)]
+    pub uncompared: Vec<u16>,
+    /// Those of `one_copy` of which some readings are on no running gateway. They are lost unless one returns.
     pub no_copy: Vec<u16>,
     /// The size of the sealed files that are not on two running gateways.
     pub one_copy_bytes: u64,

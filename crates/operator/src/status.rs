@@ -143,8 +143,9 @@ pub fn render(status: &Status) -> String {
 
 fn copies(status: &Status) -> Vec<String> {
     let mut lines = vec![String::new()];
-    let one_copy: Vec<u16> =
-        status.one_copy.iter().copied().filter(|it| status.no_copy.binary_search(it).is_err()).collect();
+    let is_told_apart =
+        |it: &u16| [&status.no_copy, &status.uncompared].iter().any(|all| all.binary_search(it).is_ok());
+    let one_copy: Vec<u16> = status.one_copy.iter().copied().filter(|it| !is_told_apart(it)).collect();
     match (status.one_copy.is_empty(), status.losses.is_empty()) {
         (true, true) => lines.push("Every feeder has two copies.".to_owned()),
         (true, false) => lines.push("What is left of every feeder has two copies.".to_owned()),
@@ -152,6 +153,9 @@ fn copies(status: &Status) -> Vec<String> {
     }
     if !one_copy.is_empty() {
         lines.push(format!("ONE COPY ONLY: feeders {}", list(&one_copy)));
+    }
+    if !status.uncompared.is_empty() {
+        lines.push(format!("Two copies, not yet compared: feeders {}", list(&status.uncompared)));
     }
     if !status.no_copy.is_empty() {
         lines.push(format!(

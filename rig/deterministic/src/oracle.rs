@@ -38,6 +38,8 @@ pub struct Tally {
     pub removals: u64,
     /// For how long an aggregator called some feeder short of a copy, while faults were in force.
     pub one_copy_us: u64,
+    /// How often an aggregator said of a feeder that only the comparison of its copies was missing.
+    pub uncompared: u64,
     /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
     /// Windows of devices that end with two readings for a slot, or with two intervals.

@@ -90,3 +90,13 @@ fn time_without_readings_keeps_no_feeder_on_one_copy() {
     let one_copy_us = play(plan, 1).unwrap().one_copy_us;
     assert!(one_copy_us <= 2_000_000, "for {one_copy_us} µs");
 }
+
+#[test]
+fn a_feeder_that_comes_home_is_told_from_one_that_lacks_a_copy() {
+    let uncompared = |seed| {
+        let faults = vec![(4_000_000..8_000_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact))];
+        let thresholds = Some(Thresholds { period_windows: 50, ..Thresholds::default() });
+        play(Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap().uncompared
+    };
+    assert!((0..3).into_par_iter().map(uncompared).sum::<u64>() > 0);
+}

@@ -171,12 +171,33 @@ impl Copies {
 
     /// The feeders of which some readings are not known to be on two running gateways.
     pub fn one_copy(&self) -> BTreeSet<FeederId> {
+        let mut short = self.short_of_holders();
+        short.extend(self.all_feeders().filter(|feeder| !self.is_agreed(*feeder)));
+        short
+    }
+
+    /// Those of [`Self::one_copy`] whose readings were all saved on two gateways that still have them. Their owner and copy
+    /// run too, and have only yet to find themselves equal, as after a move.
+    pub fn uncompared(&self) -> Vec<FeederId> {
+        let short = self.short_of_holders();
+        let has_pair = |feeder| {
+            let placement = self.map.placement(feeder);
+            placement.is_some_and(|it| it.owner != it.copy && self.count(&[it.owner, it.copy]) == 2)
+        };
+        self.all_feeders().filter(|it| !self.is_agreed(*it) && !short.contains(it) && has_pair(*it)).collect()
+    }
+
+    fn all_feeders(&self) -> impl Iterator<Item = FeederId> {
+        (0..=FeederId::MAX).take(self.map.placements.len())
+    }
+
+    /// The feeders of which the catalogue doesn't show every reading on two running gateways.
+    fn short_of_holders(&self) -> BTreeSet<FeederId> {
         let mut short =
             self.holdings().map(|it| it.feeders(|holders| self.count(holders) < 2)).unwrap_or_default();
         short.extend(self.catalogue().iter().flat_map(|it| &it.unvouched).flat_map(|it| &it.feeders));
         let is_known = self.catalogue().is_some_and(|catalogue| !self.is_behind(catalogue));
-        let all = (0..=FeederId::MAX).take(self.map.placements.len());
-        short.extend(all.filter(|feeder| !is_known || !self.is_agreed(*feeder)));
+        short.extend(self.all_feeders().filter(|_| !is_known));
         short
     }
 

@@ -328,6 +328,7 @@ impl View {
             nodes: self.nodes(),
             regions,
             one_copy: Vec::from_iter(copies.one_copy()),
+            uncompared: copies.uncompared(),
             no_copy: Vec::from_iter(copies.no_copy()),
             one_copy_bytes: copies.one_copy_bytes(),
             site_losses: self.site_losses(copies),

@@ -103,24 +103,29 @@ impl World {
         (0..FEEDER_SIZES.len() as FeederId).filter_map(of).collect()
     }
 
-    /// What each running aggregator says: the feeders short of a copy, and whether any disk's readings are lost.
-    fn claims(&self) -> Vec<(BTreeSet<FeederId>, bool)> {
+    /// What each running aggregator says: the feeders short of a copy, those of them that are only uncompared, and whether
+    /// any disk's readings are lost.
+    fn claims(&self) -> Vec<(BTreeSet<FeederId>, Vec<FeederId>, bool)> {
         let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
             let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
             aggregator.view(server.now(self.network.now))
         });
-        views.map(|view| (view.copies.one_copy(), !view.copies.losses().is_empty())).collect()
+        views
+            .map(|view| (view.copies.one_copy(), view.copies.uncompared(), !view.copies.losses().is_empty()))
+            .collect()
     }
 
     /// Only one gateway is ever damaged, so nothing is lost. Nor may a copy be claimed that doesn't exist.
     pub fn demand_true_claims(&mut self) {
         let (now, claims) = (self.network.now, self.claims());
-        self.oracle.require(claims.iter().all(|(_, lost)| !lost), now, || "a loss is claimed".into());
-        if !self.network.faults.is_empty() && claims.iter().any(|(short, _)| !short.is_empty()) {
+        self.oracle.require(claims.iter().all(|(.., lost)| !lost), now, || "a loss is claimed".into());
+        if !self.network.faults.is_empty() && claims.iter().any(|(short, ..)| !short.is_empty()) {
             self.oracle.tally.one_copy_us += SECOND / 2;
         }
+        self.oracle.tally.uncompared +=
+            claims.iter().map(|(_, uncompared, _)| uncompared.len() as u64).sum::<u64>();
         // A move by choice makes its feeder short for a moment, at any time.
-        let short = claims.iter().flat_map(|(short, _)| short).copied();
+        let short = claims.iter().flat_map(|(short, ..)| short).copied();
         self.short =
             short.filter(|it| now < self.plan.healed + TO_RESTORE || self.short.contains(it)).collect();
         if self.plan.thresholds.is_none() {
@@ -152,10 +157,12 @@ impl World {
             })
         };
         let copies = self.copies_of_the_past(|gateway| !is_unreadable(gateway));
-        let is_false = |short: &BTreeSet<FeederId>| {
-            (0..).zip(&copies).any(|(it, count)| *count < 2 && !short.contains(&it))
+        let is_false = |short: &BTreeSet<FeederId>, uncompared: &[FeederId]| {
+            (0..)
+                .zip(&copies)
+                .any(|(it, count)| *count < 2 && (!short.contains(&it) || uncompared.contains(&it)))
         };
-        let holds = may_hide || !claims.iter().any(|(short, _)| is_false(short));
+        let holds = may_hide || !claims.iter().any(|(short, uncompared, _)| is_false(short, uncompared));
         self.oracle
             .require(holds, now, || format!("the past has {copies:?} copies, but {claims:?} is claimed"));
     }
