@@ -38,6 +38,7 @@ impl Default for Outgoing {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Device {
     index: u32,
     phase: u8,
