@@ -26,7 +26,15 @@ counters! {
     readings_acked,
     /// Those of the accepted that came too late to be live.
     backlog_accepted,
+    /// Those of the late ones that were taken many at a time.
+    backlog_in_bulk,
+    /// Those that have had to wait for the lane, new or not.
+    backlog_queued,
+    turns_granted,
     duplicates_accepted,
+    /// The windows that commits have added to, and the seats of their feeders. Part of a commit's cost is for each.
+    planes_committed,
+    seats_committed,
     /// Read from the log, by a new owner or for a device that can't match its acks.
     readings_recalled,
     /// Decoded as they came from another gateway, so that the log need not be read for them.
@@ -48,9 +56,9 @@ counters! {
     shed_not_ready,
     /// The disk has fallen too far behind.
     shed_disk_behind,
-    /// Old readings for which the budget had no time.
+    /// Old readings for which the lane had no room.
     shed_backlog,
-    /// Their device has sent more than its credit allows while time is short, or more than any credit does.
+    /// Their device has sent more than any credit allows.
     shed_over_credit,
     shed_duplicates,
     /// Their commit was given up or came too late, or the copy differs in a duplicate's window.

@@ -148,7 +148,7 @@ fn serve(
         }
         io.node.flush(&mut io.out);
         io.dropped_reads += disk.submit(gateway.take_disk_work())?;
-        disk.must_yield.store(gateway.budget.is_short_of_cores(), Ordering::Relaxed);
+        disk.must_yield.store(gateway.workload.is_short_of_cores(), Ordering::Relaxed);
         match rest {
             Rest::None => {}
             _ if hand_over(io.reader.read_spare(), gateway, io.node.now(), &mut io.replies) => {}
@@ -210,6 +210,7 @@ impl Host for Io<'_> {
                 .try_recv()
                 .map(|(from, message)| gateway.on_message(now, from, message, out))
                 .is_some(),
+            Step::Spare => gateway.use_spare_time(now, out),
             Step::DiskResults => {
                 self.disk.done.try_iter().map(|done| gateway.on_done(now, done, out)).count() > 0
             }
@@ -261,7 +262,7 @@ struct DiskThreads {
     tasks: Sender<Task>,
     uploads: Sender<ArchiveJob>,
     done: Receiver<Done>,
-    /// Tells the thread for sealed files that the budget has no time for it.
+    /// Tells the thread for sealed files that the main thread needs its core.
     must_yield: Arc<AtomicBool>,
     /// Those that write.
     threads: [JoinHandle<()>; 2],

@@ -9,7 +9,6 @@
 //! | `disk` | The log, and the sealed files of older readings |
 //! | `live` | What the aggregators are told: totals, loads and power |
 
-mod budget;
 pub mod cli;
 mod counters;
 pub mod disk;
@@ -23,6 +22,7 @@ mod replication;
 mod saved_roster;
 mod sockets;
 pub mod turns;
+mod workload;
 
 pub use counters::Counters;
 pub use feeder::Feeders;

@@ -1,18 +1,16 @@
 //! How a gateway's thread shares its time between its socket, new commits, and the messages and disk results that
-//! finish them. The driver and the deterministic simulation both run this, each as a [`Host`].
+//! finish them. Work that can wait is done in place of a rest. The driver and the deterministic simulation both run this, each as a [`Host`].
 
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 
 use crate::Gateway;
-use crate::budget::{Account, Work};
 
 /// A wake-up costs as much as 300 readings. So while they flow, the gateway sleeps and takes them in batches: until its
 /// next beat, or for as long as a socket takes to fill by a quarter, but at least for this long.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
-/// After so much deferred work, the socket is read again before any rest. No nap lets more work than this gather, since
-/// the budget would take that for a queue, and shed the backlog.
+/// After so much deferred work, the socket is read again before any rest. No nap lets more work than this gather.
 const LONGEST_UNREAD: Duration = Duration::from_millis(6);
 /// The socket and deferred work take turns of about this length. If one runs over, the other gets as long.
 const SLICE: Duration = Duration::from_micros(500);
@@ -56,6 +54,8 @@ pub enum Step {
     Message,
     /// All of them: a look at the disk that waited behind others would make the disk seem to hang.
     DiskResults,
+    /// One piece of the work that is done only in place of a rest.
+    Spare,
 }
 
 /// What the thread does before its next turn.
@@ -71,7 +71,6 @@ pub enum Rest {
 /// Call [`Self::take`], send the gateway's messages, submit its disk work, rest as told, and repeat.
 #[derive(Default)]
 pub struct Turns {
-    account: Account,
     /// Since when the socket has not been found empty.
     queued_since: Option<Mono>,
     /// How long deferred work took in the last turn.
@@ -88,10 +87,28 @@ pub struct Turns {
 
 impl Turns {
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
-        let start = host.now();
-        let rested = self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
-        self.account.idle += rested.min(LONGEST_REST);
-        self.account.ran = host.thread_time();
+        let rest = self.take_urgent(gateway, host);
+        if rest == Rest::None {
+            return rest;
+        }
+        let now = host.now();
+        gateway.workload.account.caught_up_at = now;
+        if host.step(gateway, Step::Spare, now) {
+            gateway.workload.account.spare += host.now().since(now).min(LONGEST_REST);
+            return Rest::None;
+        }
+        self.resting_since = Some(now);
+        rest
+    }
+
+    fn take_urgent(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
+        let (start, account) = (host.now(), &mut gateway.workload.account);
+        if let Some(since) = self.resting_since.take() {
+            let rested = start.since(since).min(LONGEST_REST);
+            account.idle += rested;
+            (account.rested_at, account.caught_up_at) = (since + rested, since + rested);
+        }
+        (account.at, account.ran) = (start, host.thread_time());
 
         let mut now = start;
         let is_queued = now >= self.reads_at
@@ -99,7 +116,8 @@ impl Turns {
                 let Received { fill, is_full } = host.receive(gateway, now);
                 (now, self.arrived) = (host.now(), self.arrived + fill);
                 self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
-                self.book(gateway, now);
+                let account = &mut gateway.workload.account;
+                (account.at, account.queued_for) = (now, now.since(self.queued_since.unwrap_or(now)));
                 if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
                     break is_full;
                 }
@@ -113,13 +131,21 @@ impl Turns {
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
         let least = if gateway.has_overdue_commits() { LONGEST_SLICE } else { SLICE };
         let slice = now.since(start).max(least);
-        let has_more = defer(now, slice, |step, now| (host.step(gateway, step, now), host.now()));
+        let has_more = defer(now, slice, |step, now| {
+            let spare_steps = gateway.workload.spare_steps;
+            let (worked, end) = (host.step(gateway, step, now), host.now());
+            if gateway.workload.spare_steps != spare_steps {
+                gateway.workload.account.spare += end.since(now).min(LONGEST_REST);
+            }
+            gateway.workload.account.at = end;
+            (worked, end)
+        });
         self.deferred_for = if gateway.has_overdue_commits() { SLICE } else { host.now().since(now) };
         // Datagrams have come while it worked, so a rest now would be no sign that it keeps up.
         if has_more || is_queued || self.deferred_for > LONGEST_UNREAD {
             return Rest::None;
         }
-        let now = *self.resting_since.insert(host.now());
+        let now = host.now();
         let due = gateway.due(now);
         self.ticks_at = now;
         if start >= self.reads_at {
@@ -128,15 +154,10 @@ impl Turns {
             }
             let slack = 0.25 / std::mem::take(&mut self.arrived);
             self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_REST);
-            let longest = LONGEST_UNREAD.div_f32(gateway.budget.busy().max(0.01));
+            let longest = LONGEST_UNREAD.div_f32(gateway.workload.load().max(0.01));
             self.reads_at = due.min(now + self.nap.min(longest));
         }
         Rest::Nap(self.reads_at.since(now))
-    }
-
-    fn book(&mut self, gateway: &mut Gateway, now: Mono) {
-        (self.account.at, self.account.work) = (now, Work::of(|counter| gateway.count(counter)));
-        gateway.budget.book(self.account, now.since(self.queued_since.unwrap_or(now)));
     }
 }
 
@@ -178,7 +199,7 @@ mod tests {
                 let cost_us = match step {
                     Step::Work => 2000,
                     Step::Message if messages > 0 => 200,
-                    Step::Message | Step::DiskResults => return (false, Mono(us.get())),
+                    Step::Message | Step::DiskResults | Step::Spare => return (false, Mono(us.get())),
                 };
                 (commits, messages) = if matches!(step, Step::Work) {
                     (commits + 1, messages + 15)

@@ -198,7 +198,8 @@ impl<'a> Holders<'a> {
             let (cost, offered) = (self.cost(feeder, owner, &round), feeders[feeder].offered);
             let relieves = round.to_shed.get(&owner).is_some_and(|it| *it > 0)
                 && self.load(owner).owned > feeders[feeder].weight;
-            let fits = |other| self.fits([owner, other], cost, &round);
+            // After a common outage, loads differ only by how far each gateway has got with its backlog.
+            let fits = |other| self.fits([owner, other], cost, &round) && !self.condition(other).has_backlog;
             let (pair, heir) =
                 if round.swaps > 0 && self.should_swap(feeder, [owner, copy], relieves, fits(copy)) {
                     round.swaps -= 1;

@@ -118,7 +118,7 @@ impl Role {
         if let Self::Copy(it) | Self::Former(it) = self {
             let ended = it.handover.take();
             assert!(
-                ended.is_none_or(|it| it.owned.intake.cells.is_empty()),
+                ended.is_none_or(|it| !it.owned.intake.has_uncommitted()),
                 "the ledger has bits that no log will"
             );
         }

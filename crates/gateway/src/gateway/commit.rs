@@ -7,7 +7,6 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use crate::budget::Class;
 use crate::feeder::Feeder;
 use crate::intake::{Closing, pool};
 use crate::replication::PendingAcks;
@@ -15,20 +14,21 @@ use crate::replication::PendingAcks;
 impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
-        let (floor, credit, workers) =
-            (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
+        let (floor, workers) = (self.feeders.floor(), self.workers_for(feeders.len()));
         self.rhythm.commits += 1;
         let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
-        let is_at_ease = self.budget.affords() == Class::Upkeep;
+        let is_at_ease = !self.workload.is_swamped();
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, (self.ack_queue.take_spare(), None))));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, (spare, packed)) in jobs {
-                let blocks = worker.encoder.encode_cells(owned.feeder, &mut owned.intake.cells);
+                let mut blocks = worker.encoder.encode_cells(owned.feeder, &mut owned.intake.cells);
+                blocks.append(&mut owned.intake.old.taken.blocks);
                 blocks.iter().for_each(|block| ledger.add_own(block));
-                let closing =
-                    Closing { number, time, floor, credit, has_next: is_at_ease && is_mine(owned.feeder) };
+                let (credit, is_news) = owned.intake.old.turn.tell();
+                let has_next = is_at_ease && !is_news && is_mine(owned.feeder);
+                let closing = Closing { number, time, floor, credit, has_next };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique, std::mem::take(spare));
                 let copy = replication.standing(owned.placement.copy);
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, copy, receipts), blocks));
@@ -46,6 +46,7 @@ impl Gateway {
                 self.recalls.want(batch.feeder);
             }
             blocks.into_iter().for_each(|block| self.log.append(block));
+            self.counters.planes_committed += pending.fresh.len() as u64;
             self.counters.readings_accepted += pending.receipts.readings;
             self.replication.add(copy, batch, pending);
         }
@@ -53,7 +54,7 @@ impl Gateway {
 
     /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or read of the log shows it.
     pub(super) fn commit_intake(&mut self, feeder: FeederId, time: ClusterTime) {
-        if self.feeders.taking(feeder).is_some_and(|owned| !owned.intake.cells.is_empty()) {
+        if self.feeders.taking(feeder).is_some_and(|owned| owned.intake.has_uncommitted()) {
             self.commit(&[feeder], time);
         }
     }

@@ -199,10 +199,10 @@ impl Gateway {
                 });
             }
             QueryMessage::Page { id, blocks, next, .. } if from.role == Role::Gateway => {
-                self.on_page(now, (from.index, id), (blocks, Vec::new()), next, out);
+                self.on_page(now, (from.index, id), (blocks, Vec::new()), next);
             }
             QueryMessage::Lacking { id, blocks, left_out, next } if from.role == Role::Gateway => {
-                self.on_page(now, (from.index, id), (blocks, left_out), next, out);
+                self.on_page(now, (from.index, id), (blocks, left_out), next);
             }
             QueryMessage::Recount(question) if self.files.is_checked() => {
                 self.reads.push(Read::Recount { to: from, question });
@@ -235,21 +235,19 @@ impl Gateway {
         (source, id): (u16, u64),
         (blocks, left_out): (Vec<Bytes>, Vec<(FeederId, u32)>),
         next: Option<u64>,
-        out: &mut Outbox,
     ) {
         let blocks = parse(blocks).filter(|blocks| blocks.iter().all(|block| self.has_roster_for(block)));
         let Some(saved) = blocks.and_then(|blocks| self.save_blocks(now, source, blocks, true)) else {
             return;
         };
-        let readings = saved.iter().map(|it| u64::from(it.1)).sum();
+        let readings: u64 = saved.iter().map(|it| u64::from(it.1)).sum();
         self.counters.blocks_fetched += saved.len() as u64;
         self.counters.readings_fetched += readings;
-        self.budget.repairs.on_page(readings);
+        self.workload.spare_steps += 1;
         self.fetcher.on_page((source, id), &[saved, left_out].concat(), next);
         if !self.fetcher.awaits(source) {
             self.files.sealing.on_fetched(now, source);
         }
-        self.fetch(now, out);
     }
 
     pub(super) fn on_compared(
@@ -280,15 +278,15 @@ impl Gateway {
             }
             Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),
         }
-        self.fetch(now, out);
     }
 
-    pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
+    /// Asks until so many `pages` are in flight.
+    pub(super) fn fetch(&mut self, now: Mono, pages: usize, out: &mut Outbox) {
         if self.log.has_room_for_repairs() && self.saved_roster.fits() {
             // After damage, a ledger may list readings that the log has lost.
             let sound = |feeder| self.feeders.get(feeder).filter(|_| self.log.state.damaged == 0);
             let held = |feeder, span| sound(feeder).map_or(&[][..], |it| it.ledger.blocks(span));
-            self.fetcher.ask(now, self.budget.repairs.pages(), held, out);
+            self.fetcher.ask(now, pages, held, out);
         }
     }
 }

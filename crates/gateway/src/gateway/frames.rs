@@ -8,7 +8,6 @@ use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
-use crate::budget::Class;
 use crate::intake::pool;
 use crate::intake::{Context, Frames, Intake, Run};
 use crate::replication::receipts::Replies;
@@ -65,9 +64,8 @@ impl Gateway {
             }
         }
         runs.retain(|run| self.is_for_a_intake(time, run, replies));
-        self.take_runs(time, runs, replies);
-        let misseated = self.workers.iter_mut().flat_map(|worker| worker.misseated.drain(..));
-        misseated.for_each(|it| self.seating.misseated.add(now, it));
+        self.take_runs(time, runs);
+        self.turn_away(now, replies);
     }
 
     fn malformed(&mut self, bytes: &[u8]) -> usize {
@@ -99,7 +97,9 @@ impl Gateway {
             _ => {}
         }
         let Some(owned) = self.feeders.taking(run.feeder) else { return false };
-        owned.offered += run.frames.count() as u32;
+        if !matches!(run.frames, Frames::Batch(_)) {
+            owned.offered += run.frames.count() as u32;
+        }
         if owned.table_revision.is_none() || !self.saved_roster.fits() {
             self.counters.shed_not_ready += run.frames.count() as u64;
         } else if self.log.is_behind() || self.log.is_ahead(time) {
@@ -110,12 +110,12 @@ impl Gateway {
         false
     }
 
-    fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
+    fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>) {
         let workers =
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
-        let (Some((_, roster)), credit) = (&self.view, self.budget.credit()) else { return };
-        let (time_is_sure, affords) = (self.member.time_is_sure(), self.budget.affords());
-        let takes_carried = self.member.is_upgraded();
+        let Some((_, roster)) = &self.view else { return };
+        let (time_is_sure, has_rested) = (self.member.time_is_sure(), self.workload.has_rested());
+        let (takes_carried, lane) = (self.member.is_upgraded(), self.lane.limits);
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);
@@ -138,8 +138,8 @@ impl Gateway {
                     time_is_sure,
                     takes_carried,
                     vouched: &owned.vouched,
-                    credit,
-                    affords,
+                    has_rested,
+                    lane,
                     table,
                     ledger,
                     worker,
@@ -147,8 +147,13 @@ impl Gateway {
                 owned.intake.take_all(runs, context);
             }
         });
-        for worker in &mut self.workers[..workers] {
+    }
+
+    /// Passes on what the intakes have turned away.
+    pub(super) fn turn_away(&mut self, now: Mono, replies: &mut impl Replies) {
+        for worker in &mut self.workers {
             worker.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
+            worker.misseated.drain(..).for_each(|it| self.seating.misseated.add(now, it));
         }
     }
 
@@ -222,7 +227,7 @@ impl Gateway {
             seat,
             table,
             &self.master,
-            self.budget.affords() < Class::Duplicates,
+            !self.workload.has_caught_up(),
             &mut self.counters,
         ) {
             self.route(from, seat, Servers::of(frame), &key, replies);

@@ -5,6 +5,7 @@ mod copy;
 mod enrolment;
 mod frames;
 mod heritage;
+mod lane;
 mod placement;
 mod recalls;
 mod register;
@@ -29,7 +30,6 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::MasterKeys;
 
 use self::rhythm::{BEATS_A_SECOND, Beat, ROUND, Rhythm};
-use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::disk::health::{DiskHealth, Trouble};
 use crate::disk::log::Log;
@@ -48,6 +48,7 @@ use crate::replication::offers::Offers;
 use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
 use crate::saved_roster::{SavedRoster, Standing};
+use crate::workload::Workload;
 
 /// A swamped gateway waits for up to so many rounds until a feeder has a reading for each seat.
 const SWAMPED_ROUNDS: u64 = 4;
@@ -56,7 +57,7 @@ const READINGS_IN_A_STEP: [usize; 2] = [16_000, 100];
 
 /// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
 /// ([`Self::on_done`]) and the time ([`Self::tick`]). It calls [`Self::work`] until nothing is left, and hands
-/// [`Self::take_disk_work`] to the disk's threads. [`crate::turns`] says in which order.
+/// [`Self::take_disk_work`] to the disk's threads. It calls [`Self::use_spare_time`] before it rests. [`crate::turns`] says in which order.
 ///
 /// No ack or total leaves before its readings are fsynced here and on another gateway.
 pub struct Gateway {
@@ -88,7 +89,8 @@ pub struct Gateway {
     /// It belongs to the jobs that come next.
     to_make_up: Vec<(FileId, Seal)>,
     seating: Seating,
-    pub(crate) budget: Budget,
+    pub(crate) workload: Workload,
+    lane: lane::Lane,
     counters: Counters,
     doubt: Doubt,
     /// Counts up from a random number: nonces of routes.
@@ -134,7 +136,8 @@ impl Gateway {
             to_make_up: Vec::new(),
             offers: Offers::new(boot),
             seating: Seating::default(),
-            budget: Budget::new(),
+            workload: Workload::default(),
+            lane: lane::Lane::default(),
             counters: Counters::default(),
             doubt: Doubt::new(me, boot),
             unique: random,
@@ -225,7 +228,6 @@ impl Gateway {
                     self.doubt.on_damage();
                 }
                 self.log.on_written(now, state);
-                self.fetch(now, out);
                 self.release_acks(now, out);
             }
             Done::Looked { works } => self.disk.on_looked(works),
@@ -278,13 +280,23 @@ impl Gateway {
         if self.ack_queue.send_some(replies, &mut self.counters) {
             return true;
         }
+        self.turn_away(now, replies);
         self.reseat(now, time, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.enrol_next();
         if !self.rhythm.to_commit.is_empty() {
             let (mut left, mut feeders) =
                 (READINGS_IN_A_STEP[0] * self.workers_for(MOST_WORKERS), Vec::new());
-            while let Some(feeder) = self.rhythm.to_commit.pop_front_if(|_| left > 0) {
+            while let Some(&feeder) = self.rhythm.to_commit.front().filter(|_| left > 0) {
+                if self.has_old_to_take(feeder, time) {
+                    if !feeders.is_empty() {
+                        break;
+                    } else if self.take_for_commit(feeder, time) {
+                        return true;
+                    }
+                }
+                self.rhythm.to_commit.pop_front();
+                self.follow_turn(feeder, time);
                 let readings = self.feeders.taking(feeder).map_or(0, |owned| owned.intake.cells.len());
                 left = left.saturating_sub(readings + READINGS_IN_A_STEP[1]);
                 feeders.push(feeder);
@@ -332,7 +344,7 @@ impl Gateway {
     }
 
     fn beat(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        let Beat { since_last, phase } = self.rhythm.beat(now, time, self.budget.load());
+        let Beat { since_last, phase } = self.rhythm.beat(now, time, self.workload.load());
         // Readings may have waited in an intake until their windows are due to be final. No word may pass over them.
         if since_last > OVERDUE {
             self.compare_again(|_| true);
@@ -352,7 +364,8 @@ impl Gateway {
         self.rhythm.batches_due = true;
         self.recall();
 
-        self.budget.beat(self.feeders.all_taking().map(|it| it.intake.seats()).sum());
+        self.workload.beat();
+        self.tend_lane(time);
         self.seating.strays.tick();
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
@@ -362,7 +375,8 @@ impl Gateway {
             let watermark = self.watermark(now, time);
             self.publisher.tick(&self.feeders, &watermark, out);
         }
-        self.fetch(now, out);
+        // Without spare time, repairs get a page in each beat.
+        self.fetch(now, 1, out);
         self.make_offers(now);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
@@ -396,7 +410,7 @@ impl Gateway {
             let longest = if role.handing_over_since().is_some() { ROUND / 4 } else { ROUND };
             let Some(owned) = role.taking_mut() else { continue };
             // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
-            let is_thin = self.budget.is_swamped() && owned.intake.cells.len() < owned.intake.seats();
+            let is_thin = self.workload.is_swamped() && owned.intake.cells.len() < owned.intake.seats();
             let waited = self.rhythm.beats - owned.last_commit;
             let is_due = if is_thin {
                 waited >= SWAMPED_ROUNDS * longest
@@ -417,7 +431,7 @@ impl Gateway {
 
     /// How many threads to use for work that could keep `wanted` busy.
     fn workers_for(&self, wanted: usize) -> usize {
-        if self.budget.wants_threads() { wanted.clamp(1, self.workers.len()) } else { 1 }
+        if self.workload.wants_threads() { wanted.clamp(1, self.workers.len()) } else { 1 }
     }
 
     fn next_unique(&mut self) -> u128 {

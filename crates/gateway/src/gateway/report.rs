@@ -11,8 +11,8 @@ use crate::feeder::{self, Feeder};
 use crate::replication::offers::Scope;
 use crate::saved_roster::Standing;
 
-/// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, or
-/// if it spends that share of the time uniting.
+/// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, if
+/// feeders wait for a turn, or if it spends that share of the time uniting.
 const BEHIND_ONE_IN: u32 = 10;
 
 impl Gateway {
@@ -69,7 +69,9 @@ impl Gateway {
         });
         let owned: Vec<FeederReport> = owned.collect();
         let accepted_per_s = owned.iter().map(|it| it.accepted_per_s).sum::<u32>();
-        let is_behind = owned.iter().map(|it| it.backlog_per_s).sum::<u32>() > accepted_per_s / BEHIND_ONE_IN;
+        let [waiting, queued] = self.lane_gauges();
+        let is_behind = owned.iter().map(|it| it.backlog_per_s).sum::<u32>() > accepted_per_s / BEHIND_ONE_IN
+            || waiting > 0;
         let is_behind =
             is_behind | (self.log.take_time_uniting(now).as_secs_f32() > seconds / BEHIND_ONE_IN as f32);
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
@@ -87,8 +89,8 @@ impl Gateway {
             stamp: self.files.stamp,
             copy_boots: self.replication.copy_boots.clone(),
             gathered: self.gathered.clone(),
-            busy: self.budget.busy(),
-            load: self.budget.load(),
+            busy: self.workload.busy(),
+            load: self.workload.load(),
             is_behind,
             is_cramped: self.files.is_cramped(&self.log),
             commit_ms: self.log.commit_ms(now),
@@ -112,7 +114,8 @@ impl Gateway {
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
-            ("gateway_credit", self.budget.credit().readings()),
+            ("gateway_feeders_waiting", waiting as f64),
+            ("gateway_backlog_waiting", queued as f64),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };

@@ -3,7 +3,7 @@
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{DETOURS_IN_A_MESSAGE, EnrolmentMessage, RosterAnswer, RosterQuestion};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{Ack, FeederId};
+use nordlicht_wire::{Ack, Credit, FeederId};
 
 use super::Gateway;
 use crate::intake::seats::misseated::{Round, hints};
@@ -25,9 +25,10 @@ impl Gateway {
             return;
         };
         for (stray, verdict) in verdicts {
-            let (head, credit) = (stray.head, self.budget.credit());
+            let (head, mut credit) = (stray.head, Credit(0));
             if let Some(owned) = self.feeders.taking(head.seat.feeder) {
                 owned.intake.on_refused(head.seat.index, verdict, &mut self.counters);
+                credit = owned.intake.old.turn.credit();
             }
             let ack = Ack::of(&head, stray.print, verdict, credit);
             replies.reply(stray.from, &ack.seal(&stray.key, self.workers[0].next_unique()));

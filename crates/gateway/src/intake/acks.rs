@@ -37,7 +37,7 @@ pub struct LiveBit {
 
 impl LiveBit {
     /// A dense one also has room for retries, and for a commit that is late. Older readings may have to wait for their ack.
-    const WINDOWS_BEFORE: u64 = 8;
+    pub const WINDOWS_BEFORE: u64 = 8;
 
     /// `first` is the intake's.
     #[inline]
@@ -115,8 +115,9 @@ impl Intake {
     #[inline(never)]
     pub fn close(&mut self, closing: Closing, ledger: &Ledger, unique: &mut u64, spare: Acks) -> Receipts {
         let (Closing { number, time, floor, credit, has_next }, now) = (closing, closing.time.window());
-        let mut receipts =
-            self.pace.begin((number, time), has_next, self.seat_states.len(), self.cells.len() as u64);
+        let old = std::mem::take(&mut self.old.taken);
+        let readings = self.cells.len() as u64 + old.readings;
+        let mut receipts = self.pace.begin((number, time), has_next, self.seat_states.len(), readings);
         receipts.acks = spare;
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
@@ -127,6 +128,8 @@ impl Intake {
         for Note { seat, fingerprint, .. } in &self.late {
             fingerprints[*seat as usize] = fingerprints[*seat as usize].wrapping_sub(*fingerprint);
         }
+        self.summaries.add_sums(&old.sums, self.seat_states.len());
+        self.late.extend(old.notes);
         for ask in self.summaries.take_asks(live, ledger) {
             self.answer(ask, live);
         }
@@ -137,8 +140,6 @@ impl Intake {
         let mut drafter =
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
-        self.ration.on_commit(self.seat_states.len());
-        self.debts.on_commit(credit, now.0.saturating_sub(self.first.0 + 1));
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
         for (place, &seat) in visits.iter().enumerate() {
@@ -200,7 +201,7 @@ impl Intake {
         self.summaries.on_committed();
         self.late.clear();
         self.cells.clear();
-        (self.first, self.joins) = (now.minus(1), 0);
+        (self.first, self.joins, self.duplicates) = (now.minus(1), 0, 0);
         receipts.named -= self.pace.waiting();
         receipts.sources =
             if self.pace.waiting() > 0 { self.sources.clone() } else { std::mem::take(&mut self.sources) };
@@ -237,13 +238,18 @@ fn bit(dense: bool, step: u64, slot: u8) -> u32 {
 /// Adds a reading to the last note if it fits there. A device resends its oldest readings first. Only a reading in its
 /// window's first slot can be noted `dense`.
 pub fn note(notes: &mut Vec<Note>, row: &Row, source: u32, dense: bool) {
+    note_printed(notes, (row, print(row)), source, dense);
+}
+
+#[inline(always)]
+pub fn note_printed(notes: &mut Vec<Note>, (row, print): (&Row, u32), source: u32, dense: bool) {
     if let Some(last) =
         notes.last_mut().filter(|last| (last.seat, last.source, last.dense) == (row.seat, source, dense))
         && let new @ 1.. = bit(dense, row.window.0.wrapping_sub(last.first.0), row.slot()) & !last.slots
     {
-        (last.slots, last.fingerprint) = (last.slots | new, last.fingerprint.wrapping_add(print(row)));
+        (last.slots, last.fingerprint) = (last.slots | new, last.fingerprint.wrapping_add(print));
     } else {
-        let (slots, fingerprint) = (bit(dense, 0, row.slot()), print(row));
+        let (slots, fingerprint) = (bit(dense, 0, row.slot()), print);
         notes.push(Note { seat: row.seat, source, first: row.window, slots, dense, fingerprint });
     }
 }

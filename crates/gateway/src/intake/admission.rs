@@ -8,7 +8,6 @@ use nordlicht_wire::{
     Ack, HORIZON_WINDOWS, LiveBatch, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS, Window,
 };
 
-use crate::budget::{Class, LIVE_FOR_EACH_OLD};
 use crate::counters::Counters;
 use crate::intake::Frames;
 use crate::intake::seats::vouching::Vouched;
@@ -41,55 +40,22 @@ pub enum Sort {
 pub struct Wanted {
     /// Up to this age a reading is live.
     live_ms: u64,
-    backlog: bool,
     /// For each seat in one commit.
     duplicates: u16,
 }
 
-/// What a feeder gets even when the budget has nothing left, so that it doesn't pay for others' floods. It counts the
-/// old readings and the duplicates that were taken on those terms, and that its commits have not yet made up for.
-#[derive(Default)]
-pub struct Ration([u32; 2]);
+impl Wanted {
+    /// For readings that are open already. A duplicate among those costs little more.
+    pub const ALL: Self = Self { live_ms: LIVE_MS, duplicates: u16::MAX };
 
-impl Ration {
-    const CLASSES: [Class; 2] = [Class::Backlog, Class::Duplicates];
-
-    /// `None` sheds the frames unopened.
     #[inline]
-    pub fn wanted(&self, frames: Frames<'_>, affords: Class, counters: &mut Counters) -> Option<Wanted> {
-        let [backlog, duplicates] = [0, 1].map(|it| affords >= Self::CLASSES[it] || self.0[it] == 0);
-        let live_ms = LIVE_MS + if matches!(frames, Frames::Live(_)) { LiveBatch::WAIT_MS } else { 0 };
+    pub fn of(frames: Frames<'_>, has_time_for_duplicates: bool) -> Self {
+        let duplicates = if has_time_for_duplicates { MOST_DUPLICATES.into() } else { 0 };
         match frames {
-            // Only opening it shows what is new, and then the rest costs little.
-            Frames::Batch(_) if backlog => Some(Wanted { live_ms, backlog, duplicates: u16::MAX }),
-            Frames::Batch(_) => {
-                counters.shed_backlog += frames.count() as u64;
-                None
-            }
-            _ => Some(Wanted {
-                live_ms,
-                backlog,
-                duplicates: if duplicates { MOST_DUPLICATES.into() } else { 0 },
-            }),
+            Frames::Single(_) => Self { live_ms: LIVE_MS, duplicates },
+            Frames::Live(_) => Self { live_ms: LIVE_MS + LiveBatch::WAIT_MS, duplicates },
+            Frames::Batch(_) => Self::ALL,
         }
-    }
-
-    #[inline]
-    pub fn taken(counters: &Counters) -> [u64; 2] {
-        [counters.backlog_accepted, counters.duplicates_accepted]
-    }
-
-    /// Takes what [`Self::taken`] said `before` a run, and returns the run's old readings.
-    #[inline]
-    pub fn on_taken(&mut self, before: [u64; 2], affords: Class, counters: &Counters) -> u32 {
-        let taken = [0, 1].map(|it| (Self::taken(counters)[it] - before[it]) as u32);
-        (0..2).filter(|&it| affords < Self::CLASSES[it]).for_each(|it| self.0[it] += taken[it]);
-        taken[0]
-    }
-
-    /// A commit has two live readings of each seat.
-    pub fn on_commit(&mut self, seats: usize) {
-        self.0 = self.0.map(|owed| owed.saturating_sub((2 * seats as u32).div_ceil(LIVE_FOR_EACH_OLD)));
     }
 }
 
@@ -137,10 +103,9 @@ impl<'a> Admission<'a> {
         oldest_ms..(self.now_ms + MAX_AHEAD_MS + 1).min(self.vouched.all_until().start_ms())
     }
 
-    /// Whether it would take a new reading of this age.
-    #[inline(always)]
-    pub fn has_time_for(&self, head: &ReadingHead) -> bool {
-        self.wanted.backlog || self.is_live(head)
+    /// The same for [`Sort::Old`], within these `windows`.
+    pub fn plain_ms(&self, windows: Range<Window>) -> Range<u64> {
+        self.oldest_ms.max(windows.start.start_ms())..windows.end.min(self.vouched.all_until()).start_ms()
     }
 
     /// Whether the next live ack of its seat would answer a duplicate anyway. One in a batch may be disputed.
@@ -187,10 +152,8 @@ impl<'a> Admission<'a> {
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if self.is_live(head) {
             Some(Sort::Live)
-        } else if self.wanted.backlog {
-            Some(Sort::Old)
         } else {
-            shed(&mut counters.shed_backlog)
+            Some(Sort::Old)
         }
     }
 }

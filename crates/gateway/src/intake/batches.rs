@@ -36,10 +36,10 @@ impl Intake {
         &mut self,
         frames: &[[u8; LiveBatch::LEN]],
         admission: &Admission<'_>,
-        Context { time, ledger, worker, .. }: &mut Context<'_>,
+        Context { time, ledger, worker, lane, .. }: &mut Context<'_>,
         unbatched: &mut Unbatched,
     ) {
-        let counters = &mut worker.counters;
+        let (counters, seats) = (&mut worker.counters, self.seat_states.len());
         for (index, frame) in frames.iter().enumerate() {
             frames
                 .get(index + LOOK_AHEAD)
@@ -52,7 +52,7 @@ impl Intake {
             };
             if ledger.holds(&newest) {
                 counters.shed_duplicates += 1;
-            } else if !admission.has_time_for(&newest) {
+            } else if !admission.is_live(&newest) && !self.old.has_room(newest.seat.index, seats, *lane) {
                 counters.shed_backlog += count;
             } else if let Ok(batch) =
                 self.next_keys.open(newest.seat.index, &mut seat_state.key, |key| LiveBatch::open(frame, key))

@@ -4,8 +4,8 @@ mod acks;
 pub mod admission;
 mod batches;
 mod contacts;
-mod credits;
 mod next_keys;
+mod old;
 mod pace;
 pub mod pool;
 mod readings;
@@ -18,6 +18,7 @@ mod stirred;
 pub mod summaries;
 #[cfg(test)]
 mod tests;
+pub mod turn;
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
@@ -27,21 +28,21 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::{Cell, Row};
 use nordlicht_wire::{
-    Credit, FeederId, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, SeatId, Values, Window,
+    FeederId, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, SeatId, Values, Window,
 };
 
 pub use self::acks::Closing;
 use self::acks::Note;
 use self::contacts::Contacts;
-use self::credits::Debts;
 use self::next_keys::NextKeys;
+pub use self::old::Limits;
+use self::old::Old;
 use self::pace::Pace;
 use self::stirred::Stirred;
 use self::summaries::Summaries;
-use crate::budget::Class;
 use crate::counters::Counters;
 use crate::feeder::Ledger;
-use crate::intake::admission::{Quota, Ration, shed};
+use crate::intake::admission::{Quota, shed};
 use crate::intake::pool::Worker;
 use crate::intake::seats::vouching::Vouched;
 use crate::live::headroom::Headrooms;
@@ -139,9 +140,9 @@ pub struct Context<'a> {
     pub vouched: &'a Vouched,
     pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,
-    pub credit: Credit,
-    /// The last class for which the gateway has time.
-    pub affords: Class,
+    /// The thread has just had time to spare.
+    pub has_rested: bool,
+    pub lane: Limits,
     pub worker: &'a mut Worker,
 }
 
@@ -157,11 +158,12 @@ pub struct Intake {
     /// New readings since the last report, and those of them that were not live.
     pub accepted: u32,
     pub backlog: u32,
-    ration: Ration,
-    debts: Debts,
     stirred: Stirred,
     /// By seat: the sum of the prints of the readings that its next live ack will name, as of the last commit.
     fingerprints: Vec<u32>,
+    pub old: Old,
+    /// The duplicates that were opened since the last commit.
+    duplicates: usize,
     allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
@@ -187,10 +189,10 @@ impl Intake {
             cells,
             accepted,
             backlog: 0,
-            ration: Ration::default(),
-            debts: Debts::default(),
             stirred: Stirred::default(),
             fingerprints: Vec::new(),
+            old: Old::default(),
+            duplicates: 0,
             allows_batches: false,
             sources,
             late,
@@ -224,10 +226,21 @@ impl Intake {
         }
         self.stirred.make_room(self.seats());
         self.fingerprints.resize(self.seats(), 0);
+        self.old.turn.on_enrolled(self.seats());
     }
 
     pub fn seats(&self) -> usize {
         self.seat_states.len()
+    }
+
+    /// Whether the ledger has bits that only the next commit will save.
+    pub fn has_uncommitted(&self) -> bool {
+        !self.cells.is_empty() || self.old.taken.readings > 0
+    }
+
+    /// Whether over a second has passed since the last commit.
+    pub fn has_paused(&self, now: Window) -> bool {
+        now > self.first.plus(6)
     }
 
     /// The key with which to answer a join, if it is genuine and within the seat's quota. A device whose readings

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 
-use nordlicht_store::Encoder;
+use nordlicht_store::{Cell, Encoder};
 use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
@@ -21,6 +21,8 @@ pub struct Worker {
     pub encoder: Encoder,
     pub counters: Counters,
     pub sieve: super::sieve::Sieve,
+    /// The new ones among the old readings of a step.
+    pub old_cells: Vec<Cell>,
     pub paired: crate::live::Paired,
     pub unbatched: super::batches::Unbatched,
     /// Keeps the nonces of its acks apart.

@@ -13,7 +13,7 @@ use super::sieve::{Frame, Fresh, Sieve, head};
 use super::slot::Known;
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
-use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
+use crate::intake::admission::{Admission, MOST_BATCHES, Sort, Wanted, shed};
 use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
@@ -22,16 +22,22 @@ const SPREAD_MS: u64 = 40;
 const GROUP: usize = 8;
 
 /// A run while it is taken.
-struct Taking<'a> {
+pub(super) struct Taking<'a> {
     admission: Admission<'a>,
     /// The sample times of usual readings.
     usual_ms: Range<u64>,
-    source: u32,
-    sender: Sender,
+    pub source: u32,
+    pub sender: Sender,
     /// Something else than a new reading is to be answered at its source.
     is_answered: bool,
-    /// It is one device's, whose credit is checked once.
-    is_batch: bool,
+    /// Its old readings have had their wait in the lane.
+    has_waited: bool,
+}
+
+impl<'a> Taking<'a> {
+    pub fn of_old(admission: Admission<'a>, sender: Sender) -> Self {
+        Self { admission, usual_ms: 0..0, source: 0, sender, is_answered: false, has_waited: true }
+    }
 }
 
 impl Intake {
@@ -99,13 +105,9 @@ impl Intake {
     /// Sorts, opens and accepts a run's frames.
     #[inline(never)]
     pub fn take(&mut self, run: &Run<'_>, context: &mut Context<'_>) {
-        let Some(wanted) = self.ration.wanted(run.frames, context.affords, &mut context.worker.counters)
-        else {
-            return;
-        };
+        let wanted = Wanted::of(run.frames, context.has_rested || self.duplicates < self.old.turn.ration());
         let admission =
             Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
-        let taken_before = Ration::taken(&context.worker.counters);
         let (cells_before, sources_before) = (self.cells.len(), self.sources.len());
         let waiting = self.seat_states.get(run.frames.seat()).filter(|it| it.slots != 0).map(|it| it.source);
         let known = waiting.filter(|source| self.sources[*source as usize] == run.from);
@@ -115,7 +117,7 @@ impl Intake {
             source: known.unwrap_or_else(|| self.source(run.from, run.frames.count() > 1)),
             sender: Sender::of(run.from),
             is_answered: false,
-            is_batch: matches!(run.frames, Frames::Batch(_)),
+            has_waited: false,
         };
         match run.frames {
             Frames::Single(frames) => {
@@ -140,15 +142,22 @@ impl Intake {
                 context.worker.unbatched = unbatched;
             }
             Frames::Batch(frame) => {
-                for reading in self.open_batch(frame, context).iter().flat_map(Batch::readings) {
-                    self.take_opened(&reading, taking, context);
+                if let Some(batch) = self.open_batch(frame, context) {
+                    let old = batch.readings().filter(|it| !taking.admission.is_live(&it.head));
+                    let count = self.queue_old(run.from, old, context);
+                    if count < batch.readings().len() {
+                        for reading in batch.readings() {
+                            if taking.admission.is_live(&reading.head) {
+                                self.take_opened(&reading, taking, context);
+                            }
+                        }
+                    }
                 }
             }
         }
         if !taking.is_answered && self.cells.len() == cells_before {
             self.sources.truncate(sources_before);
         }
-        self.backlog += self.ration.on_taken(taken_before, context.affords, &context.worker.counters);
         self.accepted += (self.cells.len() - cells_before) as u32;
     }
 
@@ -286,13 +295,16 @@ impl Intake {
 
     fn open_batch(&mut self, frame: &[u8], context: &mut Context<'_>) -> Option<Batch> {
         let (seat, counters) = (Kind::Batch.seat(frame)?.index, &mut context.worker.counters);
+        let seats = self.seat_states.len();
         let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if seat_state.quota.batches == MOST_BATCHES
-            || !self.debts.allow(seat, context.credit, context.affords)
-        {
+        if seat_state.quota.batches == MOST_BATCHES {
             counters.shed_over_credit += Batch::count_of(frame) as u64;
+            return None;
+        }
+        if !self.old.has_room(seat, seats, context.lane) {
+            counters.shed_backlog += Batch::count_of(frame) as u64;
             return None;
         }
         let Ok(batch) = self.next_keys.open(seat, &mut seat_state.key, |key| Batch::open(frame, key)) else {
@@ -306,7 +318,12 @@ impl Intake {
 
     /// Takes any authentic reading.
     #[inline(never)]
-    fn take_opened(&mut self, reading: &Reading, taking: &mut Taking<'_>, context: &mut Context<'_>) {
+    pub(super) fn take_opened(
+        &mut self,
+        reading: &Reading,
+        taking: &mut Taking<'_>,
+        context: &mut Context<'_>,
+    ) {
         if let Some(sort) = self.sort(&reading.head, context.ledger.holds(&reading.head), taking, context) {
             self.take_sorted(reading, sort, taking, context);
         }
@@ -329,10 +346,9 @@ impl Intake {
                 || !context.vouched.covers_all(head.window())
         };
         let sort = taking.admission.sort(head, held, &seat_state.quota, limited, counters)?;
-        if matches!(sort, Sort::Old | Sort::Repeated)
-            && !(taking.is_batch || self.debts.allow(head.seat.index, context.credit, context.affords))
-        {
-            return shed(&mut counters.shed_over_credit);
+        if sort == Sort::Old && !taking.has_waited {
+            let has_room = self.old.has_room(head.seat.index, self.seat_states.len(), context.lane);
+            return if has_room { Some(sort) } else { shed(&mut counters.shed_backlog) };
         }
         counters.frames_opened += 1;
         Some(sort)
@@ -346,8 +362,9 @@ impl Intake {
         taking: &mut Taking<'_>,
         context: &mut Context<'_>,
     ) {
-        if matches!(sort, Sort::Old | Sort::Repeated) {
-            self.debts.charge(&reading.head, self.seat_states.len(), context.affords);
+        if sort == Sort::Old && !taking.has_waited {
+            self.queue_old(self.sources[taking.source as usize], [*reading].into_iter(), context);
+            return;
         }
         let is_new = matches!(sort, Sort::Live | Sort::Old);
         let (first, from) = ((&reading.head, Known::Admitted), (taking.source, taking.sender));

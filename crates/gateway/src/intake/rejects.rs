@@ -35,6 +35,7 @@ impl Intake {
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(1);
+        self.duplicates += 1;
         context.worker.counters.duplicates_accepted += 1;
         let (row, from) = (row(head, values), self.sources[source as usize]);
         if head.time_ms + ACK_DUE_MS <= context.time.ms() {
@@ -101,7 +102,7 @@ impl Intake {
         let seat_state = &mut self.seat_states[head.seat.index as usize];
         if seat_state.quota.answers < MOST_REFUSALS {
             seat_state.quota.answers += 1;
-            let ack = Ack::of(head, reading.print(), verdict, context.credit);
+            let ack = Ack::of(head, reading.print(), verdict, self.old.turn.credit());
             let frame = ack.seal(&seat_state.key, context.worker.next_unique());
             context.worker.refusals.push((self.sources[source as usize], frame));
         }

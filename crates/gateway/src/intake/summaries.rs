@@ -35,6 +35,24 @@ pub fn print(row: &Row) -> u32 {
     row.values.print(row.window.0 * nordlicht_wire::WINDOW_MS + u64::from(row.offset_ms), row.interval)
 }
 
+/// The prints of some of one seat's readings, added up.
+pub struct Sum {
+    place: (Stretch, SeatId),
+    prints: u32,
+    readings: u32,
+}
+
+impl Sum {
+    /// Adds a reading's print to the last sum, or to a new one.
+    #[inline(always)]
+    pub fn add(all: &mut Vec<Self>, place: (Stretch, SeatId), print: u32) {
+        match all.last_mut().filter(|last| last.place == place) {
+            Some(last) => (last.prints, last.readings) = (last.prints.wrapping_add(print), last.readings + 1),
+            None => all.push(Self { place, prints: print, readings: 1 }),
+        }
+    }
+}
+
 /// Each seat's fingerprint in one stretch.
 #[derive(Default)]
 pub struct Sums {
@@ -141,6 +159,16 @@ impl Summaries {
             sums.make_room(by_seat.len());
             let count = add_prints(cells, stretch, [&mut sums.by_seat, by_seat]);
             (sums.readings, cells) = (sums.readings + count as u64, &cells[count..]);
+        }
+    }
+
+    /// Takes a commit's old readings.
+    pub fn add_sums(&mut self, all: &[Sum], seats: usize) {
+        for &Sum { place: (stretch, seat), prints, readings } in all {
+            let sums = &mut self.columns.entry(stretch).or_default().sums;
+            sums.make_room(seats);
+            sums.by_seat[seat as usize] = sums.by_seat[seat as usize].wrapping_add(prints);
+            sums.readings += u64::from(readings);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What an intake does with each kind of frame.
 
 mod batches;
+mod old;
 mod pace;
 mod trains;
 
@@ -11,10 +12,9 @@ use itertools::Itertools;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Run, SeatSet, SeatTable};
-use nordlicht_store::{Encoder, Store};
+use nordlicht_store::{Encoder, Row, Store};
 use nordlicht_wire::*;
 
-use crate::budget::Class;
 use crate::disk::recall::recall;
 use crate::feeder::Ledger;
 use crate::intake::pool::Worker;
@@ -32,8 +32,9 @@ struct Bench {
     table: SeatTable,
     ledger: Ledger,
     worker: Worker,
-    affords: Class,
-    credit: Credit,
+    /// The lane then takes old readings as soon as they have come.
+    has_rested: bool,
+    lane_is_full: bool,
     now_ms: u64,
     commits: u64,
     /// The port that frames come from.
@@ -60,20 +61,19 @@ fn bench() -> Bench {
     ];
     let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
     intake.enrol(&table, &MASTER.into());
-    let ((ledger, worker), affords) = (Default::default(), Class::Upkeep);
+    let (ledger, worker) = Default::default();
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
-    let (credit, now_ms) = (Credit::whole(CREDIT), NOW_MS);
     Bench {
         vouched,
         intake,
         table,
         ledger,
         worker,
-        affords,
-        credit,
-        now_ms,
+        has_rested: true,
+        lane_is_full: false,
+        now_ms: NOW_MS,
         commits: 0,
         port: 1,
         store,
@@ -101,30 +101,48 @@ impl Bench {
     }
 
     fn take_any(&mut self, frames: intake::Frames<'_>) {
-        let Self {
-            intake, table, ledger, worker, affords, credit, now_ms, port, vouched, takes_carried, ..
-        } = self;
-        let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
-        intake.take(
-            &intake::Run { feeder: 0, from, frames },
-            &mut Context {
-                time,
-                time_is_sure: true,
-                takes_carried: *takes_carried,
-                vouched,
-                credit: *credit,
-                affords: *affords,
-                table,
-                ledger,
-                worker,
-            },
-        );
+        let from = ([127, 0, 0, 1], self.port).into();
+        self.with_context(|intake, context| intake.take(&intake::Run { feeder: 0, from, frames }, context));
+        if self.has_rested {
+            self.take_old();
+        }
+    }
+
+    fn take_old(&mut self) {
+        while self.with_context(Intake::take_old) > 0 {}
+    }
+
+    fn with_context<T>(&mut self, work: impl FnOnce(&mut Intake, &mut Context<'_>) -> T) -> T {
+        let context = &mut Context {
+            time: ClusterTime(self.now_ms * 1000),
+            time_is_sure: true,
+            takes_carried: self.takes_carried,
+            vouched: &self.vouched,
+            has_rested: self.has_rested,
+            lane: intake::Limits { is_full: self.lane_is_full, step: 100 },
+            table: &self.table,
+            ledger: &mut self.ledger,
+            worker: &mut self.worker,
+        };
+        work(&mut self.intake, context)
+    }
+
+    /// The new readings since the last commit.
+    fn rows(&self) -> Vec<Row> {
+        let mut rows = Vec::from_iter(self.intake.cells.iter().map(|cell| cell.row()));
+        self.intake.old.taken.blocks.iter().for_each(|block| block.rows(&mut rows).unwrap());
+        rows.into_iter().sorted().collect()
+    }
+
+    fn taken(&self) -> u64 {
+        self.rows().len() as u64
     }
 
     /// Reads from the log what the summaries want, and saves the new readings.
     fn commit(&mut self) -> Receipts {
         let wanted = self.intake.summaries.start_recall(&self.ledger, &mut 0);
-        for block in self.intake.cells.iter().map(|row| Encoder::default().encode(0, &[row.row()])) {
+        let live = self.intake.cells.iter().map(|row| Encoder::default().encode(0, &[row.row()]));
+        for block in live.chain(self.intake.old.taken.blocks.drain(..)) {
             self.ledger.add_own(&block);
             self.store.append(block);
         }
@@ -136,7 +154,7 @@ impl Bench {
             self.intake.on_recalled(recall, &mut self.worker.counters);
         }
         self.commits += 1;
-        let (time, credit) = (ClusterTime(self.now_ms * 1000), self.credit);
+        let (time, credit) = (ClusterTime(self.now_ms * 1000), Credit::whole(CREDIT));
         let closing = Closing { number: self.commits, time, floor: Window(0), credit, has_next: true };
         self.intake.close(closing, &self.ledger, &mut 0, Default::default())
     }
@@ -182,11 +200,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
     assert!(bench.acks().is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
-    assert_eq!(
-        bench.intake.cells.len(),
-        3,
-        "a refusal doesn't take the slot, and older windows were enrolled"
-    );
+    assert_eq!(bench.taken(), 3, "a refusal doesn't take the slot, and older windows were enrolled");
 }
 
 #[test]
@@ -224,11 +238,7 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
     assert_eq!(bench.intake.summaries.waiting(), 0);
-    assert_eq!(
-        bench.intake.cells,
-        [intake::row(&valid.head, valid.values).into()],
-        "it is saved in its own right"
-    );
+    assert_eq!(bench.rows(), [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
 #[test]
@@ -452,7 +462,7 @@ fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
             }
             bench.take(&[sealed(*second)]);
             let is_same = first.head.interval == second.head.interval;
-            assert_eq!(bench.intake.cells.len(), usize::from(is_same), "{first:?}, then {second:?}");
+            assert_eq!(bench.taken(), u64::from(is_same), "{first:?}, then {second:?}");
             assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)][usize::from(is_same)..]);
         }
     }
@@ -465,30 +475,12 @@ fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
     bench.vouched.extend(NOW.minus(5), SeatSet::default());
     let frames = [reading(0, 2000), reading(0, 0), reading(1, 0)].map(sealed);
     bench.take(&frames);
-    assert_eq!((bench.intake.cells.len(), bench.worker.counters.shed_roster_unsure), (1, 2));
+    assert_eq!((bench.taken(), bench.worker.counters.shed_roster_unsure), (1, 2));
 
     bench.vouched.extend(NOW.plus(5), [0].into_iter().collect());
     bench.take(&frames);
-    assert_eq!(Vec::from_iter(bench.intake.cells.iter().map(|row| row.seat())), [0, 1]);
+    assert_eq!(Vec::from_iter(bench.rows().iter().map(|row| row.seat)), [0, 1]);
     assert!(bench.refusals().is_empty());
-}
-
-#[test]
-fn each_class_is_opened_only_while_it_is_afforded_but_for_the_feeders_ration() {
-    for (affords, old, duplicates) in
-        [(Class::Live, 1, 1), (Class::Backlog, 10, 1), (Class::Duplicates, 10, 10)]
-    {
-        let mut bench = bench();
-        (0..10).for_each(|seat| bench.take(&[sealed(reading(seat, 20_000))]));
-        bench.affords = affords;
-        for (age_ms, seat) in itertools::iproduct!([0, 3000, 20_000], 0..10) {
-            bench.take(&[sealed(reading(seat, age_ms))]);
-        }
-        let counters = &bench.worker.counters;
-        assert_eq!((bench.intake.cells.len() as u64, counters.duplicates_accepted), (20 + old, duplicates));
-        assert_eq!((counters.shed_backlog, counters.shed_duplicates), (10 - old, 10 - duplicates));
-        assert_eq!(counters.frames_opened, 20 + old + duplicates);
-    }
 }
 
 #[test]
@@ -500,71 +492,6 @@ fn one_devices_replays_do_not_crowd_out_anothers_duplicate() {
     bench.take(&[frames[1]]);
     assert_eq!((bench.worker.counters.duplicates_accepted, bench.worker.counters.shed_duplicates), (5, 96));
     assert_eq!(summarised(&bench.acks(), &[reading(9, 6000)]).len(), 1);
-}
-
-#[test]
-fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
-    let mut bench = bench();
-    bench.affords = Class::Backlog;
-    (5..103).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
-    bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
-    let taken = usize::from(2 * CREDIT + 2);
-    assert_eq!(
-        (bench.intake.cells.len(), bench.worker.counters.shed_over_credit),
-        (taken + 2, 98 - taken as u64)
-    );
-
-    let acks = Vec::from_iter(bench.acks().into_iter().map(|(_, ack)| ack));
-    let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
-    assert_eq!((5..103).filter(covered).count(), taken, "nothing shed is acked");
-}
-
-#[test]
-fn a_device_that_ignores_its_credit_leaves_its_feeders_ration_to_its_neighbours() {
-    for is_batched in [false, true] {
-        let (mut bench, mut neighbours) = (bench(), Vec::from_iter((1..10).map(|seat| reading(seat, 5000))));
-        (bench.affords, bench.credit) = (Class::Live, Credit(8));
-        for commit in 0..30 {
-            let own = Vec::from_iter((0..16).map(|step| reading(0, 200_000 - 200 * (16 * commit + step))));
-            match is_batched {
-                true => bench.take_any(intake::Frames::Batch(&batch(&own))),
-                false => own.iter().for_each(|it| bench.take(&[sealed(*it)])),
-            }
-            neighbours.iter().for_each(|it| bench.take(&[sealed(*it)]));
-            bench.now_ms += 400;
-            let acks = bench.acks();
-            neighbours.retain(|it| verdicts(&acks, 1, *it) != [Verdict::Saved]);
-        }
-        assert_eq!(neighbours.len(), 0, "batched: {is_batched}");
-    }
-}
-
-#[test]
-fn a_device_that_saves_its_credit_up_loses_nothing_at_any_interval() {
-    for interval in (0..4).map(Interval::from_bits) {
-        let (mut bench, mut saved) = (bench(), 0);
-        (bench.affords, bench.credit) = (Class::Backlog, Credit(64));
-        let old = (0..160).map(|step| reading(0, 100_000 - step * i64::from(interval.ms())));
-        let old = Vec::from_iter(old.map(|it| Reading { head: ReadingHead { interval, ..it.head }, ..it }));
-        for burst in old.chunks(16) {
-            bench.take_any(intake::Frames::Batch(&batch(burst)));
-            bench.now_ms += 64 * u64::from(interval.ms());
-            saved += bench.commit().readings;
-        }
-        assert_eq!(saved, 160, "{interval:?}");
-    }
-}
-
-#[test]
-fn without_spare_time_a_feeder_gets_its_ration_in_each_commit_and_nothing_shed_is_acked() {
-    let (mut bench, mut acks) = (bench(), Vec::new());
-    bench.affords = Class::Live;
-    for _ in 0..3 {
-        (10..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
-        acks.extend(bench.acks());
-    }
-    let covered = |step: &u64| acks.iter().any(|(_, ack)| ack.covers(NOW.minus(*step), 0));
-    assert_eq!(Vec::from_iter((10..100).filter(covered)), [10, 11, 12]);
 }
 
 fn batch(readings: &[Reading]) -> Vec<u8> {
@@ -591,18 +518,6 @@ fn each_ack_of_a_batch_has_the_fingerprint_of_what_it_covers() {
 }
 
 #[test]
-fn a_batch_beyond_the_ration_is_shed_unopened_until_later_commits_have_made_up_for_the_last() {
-    let mut bench = bench();
-    bench.affords = Class::Live;
-    let taken = [0, 1, 2, 3].map(|seat| {
-        bench.take_any(intake::Frames::Batch(&batch(&[5400, 5200, 5000].map(|ms| reading(seat, ms)))));
-        bench.commit().readings
-    });
-    let counters = &bench.worker.counters;
-    assert_eq!((taken, counters.frames_opened, counters.shed_backlog), ([3, 0, 0, 3], 6, 6));
-}
-
-#[test]
 fn a_forged_batch_spends_nothing_and_a_flood_of_them_is_shed_unopened() {
     let (mut bench, genuine) = (bench(), batch(&[reading(1, 5200), reading(1, 5000)]));
     let mut forged = genuine.clone();
@@ -611,10 +526,7 @@ fn a_forged_batch_spends_nothing_and_a_flood_of_them_is_shed_unopened() {
         (0..100).for_each(|_| bench.take_any(intake::Frames::Batch(frame)));
     }
     let counters = &bench.worker.counters;
-    assert_eq!(
-        (counters.rejected_forged, bench.intake.cells.len(), counters.shed_over_credit),
-        (100, 2, 2 * 68)
-    );
+    assert_eq!((counters.rejected_forged, bench.taken(), counters.shed_over_credit), (100, 2, 2 * 68));
 }
 
 #[test]

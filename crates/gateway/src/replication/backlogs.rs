@@ -67,6 +67,10 @@ impl Backlogs {
         }
     }
 
+    pub fn holds(&self, feeder: FeederId) -> bool {
+        self.held.get(&feeder).is_some_and(|held| !held.is_empty())
+    }
+
     pub fn take_due(&mut self, now: Mono) -> Option<Receipts> {
         let (_, feeder) = self.due.pop_front_if(|(due, _)| now >= *due)?;
         Some(self.held.get_mut(&feeder)?.pop_front()?.receipts)

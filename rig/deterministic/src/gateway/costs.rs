@@ -9,6 +9,10 @@ pub const RECEIVE: u64 = 30;
 pub const OPEN: u64 = 105;
 /// Encoding a reading, and the rest of its commit.
 pub const COMMIT: u64 = 107;
+/// Opening an old reading's share of its batch, and queueing the reading.
+pub const QUEUE: u64 = 15;
+/// In place of the last two but one, for an old reading that is taken with many others.
+pub const BULK: u64 = 75;
 /// Taking a reading from another gateway's block.
 pub const COPY: u64 = 10;
 /// Sealing and sending an ack.

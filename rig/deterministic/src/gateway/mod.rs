@@ -150,8 +150,10 @@ impl Io {
     /// Pays for the work that only the gateway's counters show.
     fn spend_counted(&mut self, gateway: &Gateway) {
         let total = gateway.count(|it| {
-            costs::OPEN * it.frames_opened
-                + costs::COMMIT * it.readings_accepted
+            costs::OPEN * (it.frames_opened - it.backlog_in_bulk)
+                + costs::QUEUE * it.backlog_queued
+                + costs::BULK * it.backlog_in_bulk
+                + costs::COMMIT * it.readings_accepted.saturating_sub(it.backlog_in_bulk)
                 + costs::ROUTE * it.routes_sent
                 + costs::RECALL * it.readings_summed
         });
@@ -216,6 +218,7 @@ impl Host for Io {
                 gateway.on_message(now, from, message, &mut out);
                 true
             }),
+            Step::Spare => gateway.use_spare_time(now, &mut out),
             Step::DiskResults => {
                 self.disk.done.drain(..).map(|done| gateway.on_done(now, done, &mut out)).count() > 0
             }

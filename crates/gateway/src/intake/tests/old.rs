@@ -1,0 +1,124 @@
+//! Old readings, while the lane has no time for them.
+
+use super::*;
+
+fn busy() -> Bench {
+    Bench { has_rested: false, ..bench() }
+}
+
+/// A batch of a seat's readings in these windows, counted from 200 s ago.
+fn backlog(seat: u32, windows: std::ops::Range<i64>) -> Vec<Reading> {
+    windows.map(|step| reading(seat, 200_000 - 200 * step)).collect()
+}
+
+fn send(bench: &mut Bench, readings: &[Reading]) {
+    bench.take_any(intake::Frames::Batch(&batch(readings)));
+}
+
+#[test]
+fn old_readings_are_acked_only_once_the_lane_has_taken_them_and_count_once() {
+    let (mut bench, old) = (busy(), backlog(0, 0..32));
+    for half in old.chunks(16).chain([&old[..16]]) {
+        send(&mut bench, half);
+    }
+    bench.take(&[reading(1, 3000), reading(1, 1200), reading(1, 0)].map(sealed));
+    assert_eq!((bench.intake.old.queued(), bench.commit().readings), (50, 1));
+
+    bench.take_old();
+    assert_eq!(bench.taken(), 34);
+    let acks = bench.acks();
+    let named = Vec::from_iter(acks.iter().filter(|(_, ack)| ack.seat.index == 0 && ack.slots != 0));
+    let prints = old.iter().map(Reading::print).fold(0, u32::wrapping_add);
+    assert_eq!((named.len(), named[0].1.slots, named[0].1.fingerprint), (1, u32::MAX, prints));
+    assert_eq!(summarised(&acks, &old).len(), 32, "the sums have them too");
+}
+
+#[test]
+fn the_live_readings_of_a_batch_do_not_wait() {
+    let mut bench = busy();
+    send(&mut bench, &[1400, 1200, 800, 600].map(|age_ms| reading(0, age_ms)));
+    assert_eq!((bench.intake.old.queued(), bench.taken()), (2, 2));
+}
+
+#[test]
+fn a_reading_that_ages_out_while_it_waits_is_refused() {
+    let mut bench = busy();
+    send(&mut bench, &[599_000, 590_000].map(|age_ms| reading(0, age_ms)));
+    bench.now_ms += 2000;
+    bench.take_old();
+    assert_eq!((bench.taken(), bench.refusals()), (1, vec![Verdict::Refused(Refusal::TooOld)]));
+}
+
+#[test]
+fn forged_batches_take_no_room_from_genuine_ones() {
+    let mut bench = busy();
+    for seat in (0..10).cycle().take(5000) {
+        let mut forged = batch(&backlog(seat, 0..16));
+        forged[20] ^= 1;
+        bench.take_any(intake::Frames::Batch(&forged));
+    }
+    (0..10).for_each(|seat| send(&mut bench, &backlog(seat, 0..16)));
+    assert_eq!((bench.worker.counters.rejected_forged, bench.intake.old.queued()), (5000, 160));
+}
+
+#[test]
+fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings_and_none_of_those_is_acked() {
+    for is_batched in [false, true] {
+        let (mut bench, own) = (busy(), backlog(0, 0..480));
+        match is_batched {
+            true => own.chunks(16).for_each(|some| send(&mut bench, some)),
+            false => bench.take(&Vec::from_iter(own.iter().copied().map(sealed))),
+        }
+        let kept = bench.intake.old.queued();
+        assert_eq!(
+            (kept, bench.worker.counters.shed_backlog),
+            (if is_batched { 48 } else { 36 }, 480 - kept as u64)
+        );
+        (1..10).for_each(|seat| send(&mut bench, &backlog(seat, 0..16)));
+        assert_eq!(bench.intake.old.queued(), kept + 9 * 16);
+
+        bench.take_old();
+        let acks = bench.acks();
+        let is_acked = |it: &&Reading| verdicts(&acks, 1, **it) == [Verdict::Saved];
+        assert_eq!(own.iter().filter(is_acked).count(), kept);
+    }
+}
+
+#[test]
+fn devices_that_all_ignore_their_credit_fill_a_bounded_queue() {
+    let mut bench = busy();
+    for (step, seat) in itertools::iproduct!(0..30, 0..10) {
+        send(&mut bench, &backlog(seat, 16 * step..16 * (step + 1)));
+    }
+    assert_eq!(bench.intake.old.queued(), 10 * 16);
+}
+
+#[test]
+fn a_full_lane_leaves_each_feeder_its_ration_and_opens_nothing_more() {
+    let mut bench = Bench { lane_is_full: true, ..busy() };
+    bench.take(&[0, 1, 2].map(|seat| sealed(reading(seat, 3000))));
+    let mut forged = batch(&backlog(3, 0..16));
+    forged[20] ^= 1;
+    bench.take_any(intake::Frames::Batch(&forged));
+    let counters = &bench.worker.counters;
+    assert_eq!((bench.intake.old.queued(), counters.shed_backlog, counters.rejected_forged), (1, 18, 0));
+}
+
+#[test]
+fn duplicates_beyond_a_commits_ration_are_opened_only_with_time_to_spare() {
+    for (has_rested, opened) in [(false, 1), (true, 10)] {
+        let (mut bench, frames) =
+            (bench(), Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 20_000)))));
+        bench.take(&frames);
+        bench.has_rested = has_rested;
+        for commit in 1..=2 {
+            bench.commit();
+            frames.iter().for_each(|frame| bench.take(&[*frame]));
+            let counters = &bench.worker.counters;
+            assert_eq!(
+                [counters.duplicates_accepted, counters.shed_duplicates],
+                [commit * opened, commit * (10 - opened)]
+            );
+        }
+    }
+}

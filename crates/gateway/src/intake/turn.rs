@@ -1,0 +1,274 @@
+//! A feeder's turn at sending its backlog, and so the credit in its acks.
+//!
+//! In a turn all of a feeder's devices send the same old windows, which is what makes those cheap to save. A device
+//! takes a reading for lost once a later one is acked. So a commit that leaves old readings in the queue must give no
+//! credit, or they would all come again. The turn ends there, and the feeder waits for another.
+
+use nordlicht_wire::{Credit, Window};
+
+/// A device saves its credit up for a batch of so many readings, if it has that many to send.
+const FULL_BATCH: usize = 16;
+/// Enough for what links lose, and for a backlog to show itself.
+const CALM_CREDIT: u8 = 1;
+/// A full batch in each commit. If every device uses that, the feeder sends 3.5 times its usual bytes.
+const TURN_CREDIT: u8 = 8;
+/// Where only a few devices are behind, the credit rises to this. Ten minutes of readings then take 19 s.
+const MOST_CREDIT: u8 = 32;
+/// A smaller feeder is given the room of one that has so many readings in a commit.
+const LEAST_USUAL: usize = 16;
+/// Whatever the load, a commit takes one old reading for so many live ones.
+pub const LIVE_FOR_EACH_OLD: usize = 32;
+/// Acks are held back for a second. A feeder waits so many commits for those, however many more follow.
+const COMMITS_FOR_HELD_ACKS: u8 = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Calm,
+    /// It has a backlog, and no credit.
+    Waiting,
+    /// Its next acks will tell its devices to send.
+    Granted,
+    /// Devices have not had a whole commit's time while the turn `is_new`.
+    Sending { credit: u8, is_new: bool },
+    /// Devices were told to stop so many `commits` ago.
+    Stopped { commits: u8 },
+}
+
+/// How a commit finds its feeder.
+#[derive(Clone, Copy, Default)]
+pub struct Found {
+    pub seats: usize,
+    /// This commit's new readings, but for those that were taken in bulk.
+    pub live: usize,
+    /// The old readings that this commit leaves in the queue.
+    pub queued: usize,
+    /// Acks of earlier old readings have not left yet.
+    pub holds_acks: bool,
+    /// The gateway has stood still, so any device may now be behind.
+    pub has_paused: bool,
+}
+
+#[derive(Default)]
+pub struct Turn {
+    stage: Stage,
+    /// The feeder's seats, and the live readings of its last commit.
+    seats: usize,
+    live: usize,
+    /// The old readings since the last commit, and between the two before.
+    arrived: usize,
+    arrived_before: usize,
+    /// Some device seems to have more than it has sent.
+    wants_more: bool,
+    /// The oldest window that has come since the last commit with a credit.
+    oldest: Option<Window>,
+    /// What the lane has yet to take of the readings that came before devices heard of the stop.
+    left: usize,
+    /// That of the last commit's acks.
+    told: Option<Credit>,
+}
+
+impl Turn {
+    /// A frame with so many old `readings` has come.
+    #[inline]
+    pub fn on_arrived(&mut self, readings: usize, oldest: Window) {
+        self.arrived += readings;
+        self.wants_more |= readings >= FULL_BATCH;
+        self.oldest = Some(self.oldest.map_or(oldest, |it| it.min(oldest)));
+    }
+
+    pub fn on_taken(&mut self, readings: usize) {
+        self.left = self.left.saturating_sub(readings);
+    }
+
+    /// Moves on by one of the feeder's regular commits. True if it has begun to wait for [`Self::grant`].
+    pub fn on_commit(&mut self, Found { seats, live, queued, holds_acks, has_paused }: Found) -> bool {
+        let (before, arrived) = (self.stage, std::mem::take(&mut self.arrived));
+        // Devices that come back bring a backlog. They should not have to show it first, a few at a time.
+        let have_returned = has_paused || live > 2 * self.live + seats / 2;
+        (self.seats, self.live, self.arrived_before) = (seats, live, arrived);
+        self.wants_more |= have_returned || before == Stage::Calm && arrived > self.room() / 4;
+        let next = if self.wants_more { Stage::Waiting } else { Stage::Calm };
+        self.stage = match before {
+            Stage::Calm | Stage::Sending { .. } if queued > 0 || holds_acks && arrived > 0 => {
+                self.left = queued;
+                Stage::Stopped { commits: 0 }
+            }
+            Stage::Sending { credit, is_new } if (self.wants_more || is_new) && !has_paused => {
+                let credit = match arrived {
+                    many if many > self.full_turn() || have_returned => TURN_CREDIT,
+                    few if few > 0 && 4 * few <= self.full_turn() => MOST_CREDIT.min(2 * credit),
+                    _ => credit,
+                };
+                Stage::Sending { credit, is_new: false }
+            }
+            Stage::Calm | Stage::Sending { .. } => next,
+            Stage::Stopped { commits } => {
+                // What comes later is from devices that ignore their credit, and must not hold up their neighbours.
+                self.left = if commits == 0 { queued } else { self.left };
+                let waits = self.left > 0 || holds_acks && commits < COMMITS_FOR_HELD_ACKS;
+                if waits { Stage::Stopped { commits: commits.saturating_add(1) } } else { next }
+            }
+            Stage::Waiting | Stage::Granted => before,
+        };
+        self.stage == Stage::Waiting && before != Stage::Waiting
+    }
+
+    /// False unless it was waiting.
+    pub fn grant(&mut self) -> bool {
+        let is_waiting = self.stage == Stage::Waiting;
+        if is_waiting {
+            self.stage = Stage::Granted;
+        }
+        is_waiting
+    }
+
+    /// The credit for the acks of a commit, and whether devices have been told another.
+    pub fn tell(&mut self) -> (Credit, bool) {
+        if self.stage == Stage::Granted {
+            self.stage = Stage::Sending { credit: TURN_CREDIT, is_new: true };
+        }
+        let credit = self.credit();
+        if credit.0 > 0 {
+            (self.wants_more, self.oldest) = (false, None);
+        }
+        (credit, self.told.replace(credit).is_some_and(|told| told != credit))
+    }
+
+    pub fn credit(&self) -> Credit {
+        Credit::whole(match self.stage {
+            Stage::Calm => CALM_CREDIT,
+            Stage::Sending { credit, .. } => credit,
+            Stage::Waiting | Stage::Granted | Stage::Stopped { .. } => 0,
+        })
+    }
+
+    /// The readings that the lane must count on from this feeder.
+    pub fn expected(&self) -> usize {
+        match self.stage {
+            Stage::Calm | Stage::Waiting => 0,
+            Stage::Granted | Stage::Sending { is_new: true, .. } => self.full_turn(),
+            Stage::Sending { .. } => self.arrived_before,
+            Stage::Stopped { commits: 0 } => self.left + self.arrived,
+            Stage::Stopped { .. } => self.left,
+        }
+    }
+
+    /// The most readings that may wait in the feeder's queue: what three commits' credit brings.
+    pub fn limit(&self) -> usize {
+        3 * if self.is_under_way() { self.full_turn() } else { usize::from(CALM_CREDIT) * self.room() }
+    }
+
+    /// Whether devices may be sending what a turn has asked for.
+    pub fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Sending { .. } | Stage::Stopped { commits: 0 })
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.stage, Stage::Stopped { .. })
+    }
+
+    /// What each commit takes even without time to spare. It makes up for what bad links lose.
+    pub fn ration(&self) -> usize {
+        self.usual().div_ceil(LIVE_FOR_EACH_OLD).max(1)
+    }
+
+    pub fn oldest(&self) -> Window {
+        self.oldest.unwrap_or(Window::NEVER)
+    }
+
+    pub fn on_enrolled(&mut self, seats: usize) {
+        self.seats = seats;
+    }
+
+    /// The live readings of a commit: two for each seat, or more at short intervals.
+    fn usual(&self) -> usize {
+        self.live.clamp(2 * self.seats, 16 * self.seats)
+    }
+
+    fn full_turn(&self) -> usize {
+        usize::from(TURN_CREDIT) * self.room()
+    }
+
+    fn room(&self) -> usize {
+        self.usual().max(LEAST_USUAL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEATS: usize = 1000;
+    const CLEAR: Found =
+        Found { seats: SEATS, live: 2 * SEATS, queued: 0, holds_acks: false, has_paused: false };
+
+    fn calm() -> Turn {
+        Turn { seats: SEATS, live: 2 * SEATS, ..Turn::default() }
+    }
+
+    /// So many seats send a full batch for each 8 of their credit, and a commit follows. Its turn is granted at once.
+    fn commit(turn: &mut Turn, seats: usize, found: Found) -> u16 {
+        let batches = (seats * usize::from(turn.credit().0)).div_ceil(8 * 256);
+        (0..batches).for_each(|_| turn.on_arrived(FULL_BATCH, Window(7)));
+        if turn.on_commit(found) {
+            turn.grant();
+        }
+        turn.tell().0.0 / 256
+    }
+
+    #[test]
+    fn a_lone_device_gets_the_most_credit_and_a_whole_feeder_never_does() {
+        for (behind, expected) in [(1, [8, 16, 32, 32, 1]), (SEATS, [8, 8, 8, 8, 1])] {
+            let turn = &mut calm();
+            assert_eq!([behind, behind, behind, behind, 0].map(|seats| commit(turn, seats, CLEAR)), expected);
+        }
+    }
+
+    #[test]
+    fn a_lone_devices_credit_is_not_given_to_all_after_a_pause_or_once_all_use_it() {
+        for (seats, has_paused) in [(1, true), (0, true), (SEATS, false)] {
+            let turn = &mut calm();
+            assert_eq!([1; 3].map(|seats| commit(turn, seats, CLEAR))[2], 32);
+            assert_eq!(commit(turn, seats, Found { has_paused, ..CLEAR }), 8);
+        }
+    }
+
+    #[test]
+    fn the_first_acks_of_devices_that_come_back_begin_a_turn() {
+        let turn = &mut calm();
+        let credits =
+            [2000, 1500, 2500, 0, 0, 800, 2000].map(|live| commit(turn, 0, Found { live, ..CLEAR }));
+        assert_eq!(credits, [1, 1, 1, 1, 1, 8, 8]);
+    }
+
+    #[test]
+    fn no_credit_is_given_until_the_lane_has_taken_what_a_turn_brought() {
+        let (turn, left) = (&mut calm(), |queued| Found { queued, ..CLEAR });
+        assert_eq!([CLEAR, left(12_000), left(16_000)].map(|it| commit(turn, SEATS, it)), [8, 0, 0]);
+        turn.on_taken(15_999);
+        assert_eq!((commit(turn, SEATS, left(1)), turn.expected()), (0, 1));
+        turn.on_taken(1);
+        assert_eq!(commit(turn, SEATS, CLEAR), 8);
+    }
+
+    #[test]
+    fn a_device_that_keeps_the_queue_or_the_held_acks_filled_does_not_keep_its_neighbours_from_their_turns() {
+        let (mut turn, found) = (calm(), Found { queued: 500, holds_acks: true, ..CLEAR });
+        let credits = [(); 14].map(|()| {
+            turn.on_taken(500);
+            turn.on_arrived(500, Window(7));
+            commit(&mut turn, SEATS, found)
+        });
+        assert_eq!(credits.iter().filter(|credit| **credit == 8).count(), 2, "{credits:?}");
+    }
+
+    #[test]
+    fn what_links_lose_needs_no_turn_and_no_ack_of_its_own() {
+        let mut turn = calm();
+        for _ in 0..5 {
+            (0..100).for_each(|_| turn.on_arrived(2, Window(7)));
+            assert_eq!((turn.on_commit(CLEAR), turn.tell()), (false, (Credit::whole(1), false)));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! How a gateway's thread has lately spent its time. `docs/internals/overload.md` says what follows from that.
+//!
+//! Nothing here is an estimate. [`crate::turns`] tells what the thread has done, and the gateway calls
+//! [`Workload::beat`] twenty times a second.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+
+/// One round of commits. Their load comes in lumps, which a mean over exactly this many beats doesn't show.
+const BEATS: usize = 8;
+/// For so long after a rest, work that could wait is done at once. Live readings may wait that long for such work.
+const LATELY: Duration = Duration::from_millis(50);
+const SWAMPED_AFTER: Duration = Duration::from_millis(500);
+/// A thread that runs for less than this share of the time wakes no others. If it is waiting for a core, so would they.
+const SHARE_FROM: f64 = 0.5;
+/// The share of the time for which the thread has work, and waits for a core.
+const SHORT_OF_CORES: f64 = 0.1;
+
+/// The thread's time since the gateway's start.
+#[derive(Clone, Copy, Default)]
+pub struct Account {
+    pub at: Mono,
+    /// For how long the thread has rested, has done work that could wait, and has had a core.
+    pub idle: Duration,
+    pub spare: Duration,
+    pub ran: Duration,
+    /// When it last had no work at all, and no urgent work.
+    pub rested_at: Mono,
+    pub caught_up_at: Mono,
+    /// For how long the socket has not been found empty.
+    pub queued_for: Duration,
+}
+
+#[derive(Default)]
+pub struct Workload {
+    pub account: Account,
+    /// The account as it was at each of the last beats.
+    past: VecDeque<Account>,
+    /// The shares of the time in which the thread had work, had urgent work, and had a core.
+    busy: f64,
+    load: f64,
+    running: f64,
+    /// Counts the steps of work that could have waited, so that their time is kept out of the load.
+    pub spare_steps: u64,
+}
+
+impl Workload {
+    pub fn beat(&mut self) {
+        let now = self.account;
+        self.past.push_back(now);
+        let then = self.past[0];
+        self.past.drain(..self.past.len().saturating_sub(BEATS));
+        let seconds = now.at.since(then.at).as_secs_f64();
+        if seconds > 0.0 {
+            let share =
+                |of: fn(&Account) -> Duration| of(&now).saturating_sub(of(&then)).as_secs_f64() / seconds;
+            self.busy = (1.0 - share(|it| it.idle)).max(0.0);
+            self.load = (self.busy - share(|it| it.spare)).max(0.0);
+            self.running = share(|it| it.ran);
+        }
+    }
+
+    /// Whether the thread has just been out of work of any kind.
+    pub fn has_rested(&self) -> bool {
+        self.account.at.since(self.account.rested_at) < LATELY
+    }
+
+    /// Whether the thread has just been out of urgent work.
+    pub fn has_caught_up(&self) -> bool {
+        self.account.at.since(self.account.caught_up_at) < LATELY
+    }
+
+    /// Whether it can't even read all that arrives.
+    pub fn is_swamped(&self) -> bool {
+        self.account.queued_for > SWAMPED_AFTER
+    }
+
+    pub fn busy(&self) -> f32 {
+        self.busy as f32
+    }
+
+    /// How busy it is with urgent work alone.
+    pub fn load(&self) -> f32 {
+        self.load as f32
+    }
+
+    /// Whether other threads' upkeep would take a core from more urgent work.
+    pub fn is_short_of_cores(&self) -> bool {
+        !self.has_rested() && self.busy - self.running > SHORT_OF_CORES
+    }
+
+    pub fn wants_threads(&self) -> bool {
+        self.running >= SHARE_FROM
+    }
+}
