@@ -17,7 +17,7 @@ const DATAGRAMS_OF_A_CONCENTRATOR: f64 = 5.0;
 /// What a flood's frame costs, as a share of a reading with its ack.
 const FLOOD_COST: f64 = 0.15;
 /// Smaller shards lose less to a stalled thread, but each polls its own sockets.
-const MAX_SHARDS_PER_THREAD: usize = 3;
+const MAX_SHARDS_PER_THREAD: usize = 2;
 /// A feeder that costs more than this is cut into pieces, between its concentrators.
 const MAX_PIECE: f64 = DEVICES_PER_THREAD / 2.0;
 

@@ -24,8 +24,6 @@ const LIVE_US: u64 = 200_000;
 const POWER_US: u64 = 2_000;
 /// A sender waits when this many messages do.
 const QUEUE: usize = 4096;
-/// A fleet whose devices hold more readings each than this is still catching up.
-const STEADY_BACKLOG: u64 = 6;
 /// The periods with more lag than this are logged, up to so many.
 const LATE_MS: f64 = 5.0;
 const MAX_LATE_LOGGED: u32 = 200;
@@ -223,7 +221,7 @@ impl Process<'_> {
         }
         let steady = live.attached.min(live.following) == live.devices
             && live.lag_p99_ms <= Live::STEADY_LAG_MS
-            && live.unacked <= STEADY_BACKLOG * live.devices;
+            && live.unacked <= Live::STEADY_BACKLOG * live.devices;
         let drained = live.unacked == 0 && statuses.iter().all(|status| status.sampling_stopped);
         emit(&Event::Live(live))?;
         if steady && !std::mem::replace(&mut self.steady, true) {

@@ -107,6 +107,8 @@ pub struct Live {
 }
 
 impl Live {
+    /// A fleet whose devices hold more readings each than this is still catching up.
+    pub const STEADY_BACKLOG: u64 = 6;
     /// A later fleet is not steady, since its shards may be skipping samples.
     pub const STEADY_LAG_MS: f64 = 15.0;
 }

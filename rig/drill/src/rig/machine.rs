@@ -104,7 +104,7 @@ impl Machine {
         } else if 2 * threads.direct > threads.all || shared.len() == 1 {
             Crowding::Ranked
         } else {
-            Crowding::Divided((SIMULATOR_EIGHTHS * shared.len() + 4) / 8)
+            Crowding::Divided(SIMULATOR_EIGHTHS * shared.len() / 8)
         };
         Ok(Self { usable, crowding, all, reserved, shared })
     }
@@ -172,7 +172,7 @@ mod tests {
     #[test]
     fn a_crowded_simulator_goes_first_on_its_own_cores_and_leaves_gateways_the_others() {
         let [relay, gateway] = [Role::Relay, Role::Gateway].map(|role| role.node(0));
-        for (cores, left) in [(2, 1), (8, 3), (32, 12)] {
+        for (cores, left) in [(2, 1), (4, 2), (8, 3), (32, 12)] {
             let machine = crowded(cores, 10, &[relay, gateway]);
             assert_eq!(machine.simulator(), Place { niceness: FIRST, cores: (left..cores).collect() });
             assert_eq!(machine.place(relay), Place { niceness: FIRST, cores: (0..left).collect() });

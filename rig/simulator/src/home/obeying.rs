@@ -2,6 +2,7 @@
 
 use nordlicht_device::Order;
 use nordlicht_record::Applied;
+use nordlicht_runtime::prefetch_at;
 
 use super::round::{Homes, ROUND, Visit};
 use super::visit::Hearing;
@@ -33,17 +34,22 @@ pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &mut Rea
         (neighbours, visits) =
             visits.split_at(visits.iter().take_while(|visit| concentrator_of(visit) == concentrator).count());
         let mut place = 0;
-        while let Some((id, after)) = world.network.stamps.next(concentrator, place) {
-            place = after;
+        while let Some(waiting) = world.network.stamps.next(concentrator, place) {
+            place = waiting.place + 1;
             let (mut stamped, mut count) = ([(0, 0); ROUND], 0);
-            let mut take = world.network.stamps.taker(concentrator, after);
+            let mut take = world.network.stamps.taker(concentrator, waiting.place);
             for visit in neighbours {
                 let stamp_us = take(visit.index, visit.at_us);
                 stamped[count % ROUND] = (visit.index, stamp_us.unwrap_or(0));
                 count += usize::from(stamp_us.is_some());
             }
             drop(take);
-            let Some(parsed) = (count > 0).then(|| known.get(id)).flatten() else { continue };
+            let Some(parsed) = (count > 0).then(|| known.get(waiting.id)).flatten() else { continue };
+            if let Some(recorder) = world.recorder.as_ref().filter(|_| !waiting.renews) {
+                stamped[..count]
+                    .iter()
+                    .for_each(|&(index, _)| prefetch_at(recorder.orders(), index as usize));
+            }
             for &(index, stamp_us) in &stamped[..count] {
                 homes.at(index).hear_command(world, index, stamp_us, parsed);
             }

@@ -152,9 +152,11 @@ impl Network {
         let index = self.exchange.sweep_us.iter().position(|&it| it == due_us)?;
         let concentrator = &mut self.exchange.concentrators[index];
         self.exchange.sweep_us[index] = u64::MAX;
-        concentrator.inflow.trade_memory(&mut self.up.scratch.buffers);
+        concentrator.inflow.prefetch();
         napping.clear();
         let next_nap = self.naps.list_over(concentrator.directory.homes.clone(), now_us / TICK_US, napping);
+        self.stamps.prefetch(index as u16, napping);
+        concentrator.inflow.trade_memory(&mut self.up.scratch.buffers);
         Some(Sweep { concentrator: index as u16, now_us, late_us, next_nap })
     }
 

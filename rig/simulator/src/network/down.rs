@@ -1,7 +1,7 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
 use nordlicht_core::Mono;
-use nordlicht_runtime::prefetch;
+use nordlicht_runtime::{prefetch, prefetch_bytes};
 use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
 
 use super::commands::Gist;
@@ -11,6 +11,9 @@ use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Ne
 use crate::wheel::Wheel;
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
+
+/// A fan-out goes through its lines faster than the processor's own prefetcher does.
+const FETCHED_AHEAD: std::ops::Range<usize> = 2048..2049;
 
 pub(super) struct Links<'a> {
     pub lines: &'a mut [Line],
@@ -211,13 +214,14 @@ impl Network {
             let renews = gist.zip(last).is_some_and(|(gist, last)| gist.renews(last));
             let summons = Summons { quota: command.head.quota, estimate_mhz: command.head.estimate_mhz };
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
-            let mut delivery = self.stamps.begin(id, homes.clone(), sent_us);
+            let mut delivery = self.stamps.begin(id, renews, homes.clone(), sent_us);
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
             down.places.resize(lines.len(), 0);
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
             for (link, (home, line)) in homes.zip(lines).enumerate() {
+                prefetch_bytes(line, FETCHED_AHEAD);
                 if !(line.is_heard() && line.takes_commands()) {
                     continue;
                 }
@@ -236,7 +240,7 @@ impl Network {
                     },
                 );
             }
-            self.stamps.add(index, delivery, !renews);
+            self.stamps.add(index, delivery);
         }
         false
     }

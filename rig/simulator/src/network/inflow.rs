@@ -3,8 +3,7 @@
 //! Nobody sees them before their bundle leaves. So they are handed to the bundler only then, and the readings among
 //! them are sealed, all at once. That costs a fraction of doing so for each as it arrives.
 
-use std::hint::select_unpredictable;
-
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Reading};
 
 use crate::wheel::Tick;
@@ -48,9 +47,11 @@ pub enum Sent<'a> {
 #[derive(Default)]
 pub struct Buffers {
     shorts: Vec<Short>,
-    /// These two never shrink. A sweep fills their start with the short frames that have arrived.
+    /// These three never shrink. A sweep fills their start with the short frames that have arrived, and with the places of
+    /// those that have not.
     arrived: Vec<Bytes>,
     keys: Vec<Key>,
+    kept: Vec<u32>,
     /// Those of them that were sealed already, with their places.
     sealed: Vec<(usize, Bytes)>,
 }
@@ -111,6 +112,11 @@ impl Inflow {
         let (shorts, others, bytes) = Default::default();
         self.lanes.push(Lane { server, first: Tick::MAX, swept: self.swept, shorts, others, bytes });
         self.lanes.len() - 1
+    }
+
+    /// Starts to load what [`Self::trade_memory`] copies.
+    pub fn prefetch(&self) {
+        self.lanes.first().inspect(|lane| prefetch_all(&lane.shorts[..]));
     }
 
     /// Moves the first lane's short frames into the memory of `buffers`, which get the lane's. A sweep thereby fills
@@ -194,32 +200,35 @@ impl Lane {
     fn take_shorts<'a>(
         &mut self,
         now: Tick,
-        Buffers { arrived, keys, sealed, .. }: &'a mut Buffers,
+        Buffers { arrived, keys, kept, sealed, .. }: &'a mut Buffers,
         mut heard: impl FnMut(u16, &[u8]),
     ) -> &'a [Bytes] {
         let shorts = &mut self.shorts[..];
         if arrived.len() < shorts.len() {
             arrived.resize(shorts.len(), [0; _]);
             keys.resize(shorts.len(), Key([0; _]));
+            kept.resize(shorts.len(), 0);
         }
-        let (mut count, mut least_wait) = (0, u32::MAX);
-        // Whether a frame has arrived is a toss-up, so each is copied to both places.
-        for place in 0..shorts.len() {
-            let short = shorts[place];
-            let wait = short.arrives.wrapping_sub(now as u32);
-            let has_arrived = wait.cast_signed() <= 0;
-            (arrived[count], keys[count], shorts[place - count]) = (short.bytes, short.key, short);
+        let (arrived, keys, kept, mut count) = (&mut arrived[..], &mut keys[..], &mut kept[..], 0);
+        let wait = |short: &Short| short.arrives.wrapping_sub(now as u32);
+        // Whether a frame has arrived is a toss-up, so each is noted both ways.
+        for (place, short) in shorts.iter().enumerate() {
+            let has_arrived = wait(short).cast_signed() <= 0;
+            arrived[count] = short.bytes;
+            keys[count] = short.key;
+            kept[place - count] = place as u32;
             heard(short.link, &short.bytes);
             if short.is_sealed && has_arrived {
                 sealed.push((count, short.bytes));
             }
-            least_wait = least_wait.min(select_unpredictable(has_arrived, u32::MAX, wait));
             count += usize::from(has_arrived);
         }
-        self.shorts.truncate(self.shorts.len() - count);
-        if !self.shorts.is_empty() {
-            self.first = now + Tick::from(least_wait);
+        let kept = &kept[..shorts.len() - count];
+        for (to, &from) in kept.iter().enumerate() {
+            self.first = self.first.min(now + Tick::from(wait(&shorts[from as usize])));
+            shorts[to] = shorts[from as usize];
         }
+        self.shorts.truncate(kept.len());
         nordlicht_cipher::seal_all(&mut arrived[..count], &keys[..count]);
         sealed.drain(..).for_each(|(place, bytes)| arrived[place] = bytes);
         &arrived[..count]

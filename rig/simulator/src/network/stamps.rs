@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use nordlicht_runtime::prefetch_at;
+
 use super::CommandId;
 use crate::wheel::{TICK_US, Tick};
 
@@ -17,6 +19,8 @@ const NO_COPY: u8 = u8::MAX;
 /// The copies of one command on the links of one concentrator.
 pub struct Delivery {
     id: CommandId,
+    /// Such a command changes nothing for most devices, and counts in no lag.
+    renews: bool,
     first_home: u32,
     /// No copy arrives before it.
     first: Tick,
@@ -48,6 +52,13 @@ impl Delivery {
     }
 }
 
+/// A command, and its place among those of a concentrator.
+pub struct Waiting {
+    pub id: CommandId,
+    pub renews: bool,
+    pub place: usize,
+}
+
 pub struct Stamps {
     /// By concentrator, oldest first.
     deliveries: Vec<Vec<Delivery>>,
@@ -69,13 +80,13 @@ impl Stamps {
     }
 
     /// An empty delivery to `homes`. A copy for a tick that has its stamp already arrives in the next.
-    pub fn begin(&self, id: CommandId, homes: Range<u32>, sent_us: u64) -> Delivery {
+    pub fn begin(&self, id: CommandId, renews: bool, homes: Range<u32>, sent_us: u64) -> Delivery {
         let (first, ticks) = ((sent_us / TICK_US).max(self.stamped + 1), vec![NO_COPY; homes.len()].into());
-        Delivery { id, first_home: homes.start, first, ticks, waiting: 0 }
+        Delivery { id, renews, first_home: homes.start, first, ticks, waiting: 0 }
     }
 
-    pub fn add(&mut self, concentrator: u16, delivery: Delivery, counts_in_lag: bool) {
-        for &ticks in delivery.ticks.iter().filter(|&&ticks| counts_in_lag && ticks != NO_COPY) {
+    pub fn add(&mut self, concentrator: u16, delivery: Delivery) {
+        for &ticks in delivery.ticks.iter().filter(|&&ticks| !delivery.renews && ticks != NO_COPY) {
             self.counted[(delivery.first as usize + usize::from(ticks)) % TICKS] += 1;
         }
         let deliveries = &mut self.deliveries[usize::from(concentrator)];
@@ -95,19 +106,29 @@ impl Stamps {
         }
     }
 
-    /// The oldest command from `place` on that waits for any of a concentrator's devices, and the place after it.
-    #[inline(always)]
-    pub fn next(&self, concentrator: u16, place: usize) -> Option<(CommandId, usize)> {
-        let deliveries = self.deliveries.get(usize::from(concentrator))?.iter().zip(1..);
-        deliveries.skip(place).find(|(delivery, _)| delivery.waiting > 0).map(|(it, after)| (it.id, after))
+    /// Starts to load what waits for some of a concentrator's `homes`, which are in order and mostly side by side.
+    pub fn prefetch(&self, concentrator: u16, homes: &[u32]) {
+        for delivery in self.deliveries[usize::from(concentrator)].iter().filter(|it| it.waiting > 0) {
+            for home in homes.iter().step_by(16).chain(homes.last()) {
+                prefetch_at(&delivery.ticks, (home - delivery.first_home) as usize);
+            }
+        }
     }
 
-    /// For the command that [`Self::next`] has given with `after`: takes a home's copy if its stamp is not after a given
+    /// The oldest command from `place` on that waits for any of a concentrator's devices.
+    #[inline(always)]
+    pub fn next(&self, concentrator: u16, place: usize) -> Option<Waiting> {
+        let deliveries = self.deliveries.get(usize::from(concentrator))?;
+        let place = (place..deliveries.len()).find(|&place| deliveries[place].waiting > 0)?;
+        Some(Waiting { id: deliveries[place].id, renews: deliveries[place].renews, place })
+    }
+
+    /// For the command in a place: takes a home's copy if its stamp is not after a given
     /// time, and returns the stamp.
     #[inline(always)]
-    pub fn taker(&mut self, concentrator: u16, after: usize) -> impl FnMut(u32, u64) -> Option<u64> {
+    pub fn taker(&mut self, concentrator: u16, place: usize) -> impl FnMut(u32, u64) -> Option<u64> {
         let Self { deliveries, stamped, stamps_us, .. } = self;
-        let (delivery, stamped) = (&mut deliveries[usize::from(concentrator)][after - 1], *stamped);
+        let (delivery, stamped) = (&mut deliveries[usize::from(concentrator)][place], *stamped);
         move |home, until_us| {
             let stamp_us = |tick: Tick| (tick <= stamped).then(|| stamps_us[tick as usize % TICKS]);
             delivery.take(home, |tick| stamp_us(tick).filter(|&stamp_us| stamp_us <= until_us))
@@ -136,20 +157,20 @@ mod tests {
     fn two_commands() -> Stamps {
         let mut stamps = Stamps::new(us(0), 2);
         for (id, ticks) in [(7, [8, 20, 20]), (8, [9, 30, 90])] {
-            let mut delivery = stamps.begin(id, 10..13, us(1));
+            let mut delivery = stamps.begin(id, id == 8, 10..13, us(1));
             assert!(!delivery.put(0, START + 300), "it takes too long");
             assert!((0..3).all(|link| delivery.put(link, START + ticks[link])));
             assert!(!delivery.put(0, START + 9), "it has a copy");
-            stamps.add(1, delivery, id == 7);
+            stamps.add(1, delivery);
         }
         stamps
     }
 
     fn take(stamps: &mut Stamps, home: u32, until_us: u64) -> Vec<(CommandId, u64)> {
         let (mut taken, mut place) = (Vec::new(), 0);
-        while let Some((id, after)) = stamps.next(1, place) {
-            taken.extend(stamps.taker(1, after)(home, until_us).map(|stamp_us| (id, stamp_us)));
-            place = after;
+        while let Some(Waiting { id, place: found, .. }) = stamps.next(1, place) {
+            taken.extend(stamps.taker(1, found)(home, until_us).map(|stamp_us| (id, stamp_us)));
+            place = found + 1;
         }
         taken
     }
@@ -168,7 +189,7 @@ mod tests {
             .into_iter()
             .for_each(|home| stamps.take_all(1, home, |tick, id| left.push((id, tick - START))));
         assert_eq!(left, [(8, 30), (7, 20), (8, 90)]);
-        assert_eq!(stamps.next(1, 0), None);
+        assert!(stamps.next(1, 0).is_none());
     }
 
     #[test]
@@ -178,9 +199,9 @@ mod tests {
         assert_eq!(lag, [(92, 1), (80, 2)]);
         assert_eq!(take(&mut stamps, 10, us(100)), [(7, us(100)), (8, us(100))]);
         // A fan-out that is worked out late gets no stamp from before then.
-        let mut delivery = stamps.begin(9, 10..13, us(40));
+        let mut delivery = stamps.begin(9, false, 10..13, us(40));
         assert!(delivery.put(0, START + 50));
-        stamps.add(1, delivery, true);
+        stamps.add(1, delivery);
         assert_eq!(take(&mut stamps, 10, us(200)), []);
         stamps.stamp(START + 102, us(102), |_, _| {});
         assert_eq!(take(&mut stamps, 10, us(200)), [(9, us(102))]);

@@ -142,7 +142,7 @@ impl Shard {
         if let Some(DeviceEffect::Off { spread_s }) = effect {
             for home in homes {
                 let wait_us = (self.world.rng.f64() * spread_s * 1e6) as u64;
-                self.boots.push(tick_after(now_us + wait_us), (home, true));
+                self.boots.push(tick_after(now_us + wait_us), home);
             }
         } else if let Some(recorder) = self.world.recorder.as_mut().filter(|_| disturbs(effect)) {
             homes.iter().for_each(|&home| recorder.undisturb(home as usize, now_us));

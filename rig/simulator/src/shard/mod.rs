@@ -1,5 +1,6 @@
 //! Some feeders with their homes and network, which one thread at a time works on.
 
+mod boots;
 mod faults;
 mod running;
 mod setup;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use nordlicht_record::Truth;
 use nordlicht_wire::{Class, DeviceId};
 
+use self::boots::FirstBoots;
 use self::faults::Faults;
 pub use self::running::{Instruction, Report, Running};
 use crate::home::{Home, LAG_US, WINDOW_US, World};
@@ -44,8 +46,9 @@ pub struct Shard {
     feeders: Vec<Feeder>,
     /// Each concentrator's index in the fleet.
     concentrators: Vec<usize>,
-    /// A home to power on, and whether that ends a fault.
-    boots: Wheel<(u32, bool)>,
+    first_boots: FirstBoots,
+    /// The homes to power on at the end of a fault.
+    boots: Wheel<u32>,
     faults: Faults,
     /// Room for the alarms that are due, and for the homes of a sweep.
     waking: Vec<(u32, u32)>,

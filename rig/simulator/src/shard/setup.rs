@@ -11,6 +11,7 @@ use nordlicht_runtime::advise_huge_pages;
 use nordlicht_scenario::{Draws, Fleet, Gaussian, Meter, MeterKind, Scenario};
 use nordlicht_wire::{Class, DeviceId, Seat, phase_ms};
 
+use super::boots::FirstBoots;
 use super::faults::Faults;
 use super::{Feeder, Shard};
 use crate::clock::true_monotonic_us;
@@ -20,18 +21,10 @@ use crate::layout::{Piece, worst_rate_and_flood};
 use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips, Verifier};
 use crate::plan::Plan;
 use crate::status::{Batteries, Status};
-use crate::wheel::{Wheel, tick_after};
+use crate::wheel::Wheel;
 
 /// Left alone, a feeder carries at most this share of its limit.
 const NORMAL_LOAD: f32 = 0.6;
-/// The fleet's first boot is spread out, to at most this many devices a second.
-const BOOTS_PER_S: u64 = 500_000;
-/// And to this many for each of the simulator's cores, since the servers that seat them may have fewer.
-const CORE_BOOTS_PER_S: u64 = 20_000;
-/// The most that one thread takes.
-const SHARD_BOOTS_PER_S: u64 = 100_000;
-/// At a plan's own pace, so many boot together. One by one, their hellos would be too far apart to share datagrams.
-const NEIGHBOURS: u64 = 256;
 
 /// A page's first touch can stall a thread for milliseconds. The allocator keeps small, medium and large blocks
 /// apart, so this has some of each. An outage takes small ones, for backlogs.
@@ -164,6 +157,7 @@ impl Shard {
             down,
             feeders,
             concentrators,
+            first_boots: FirstBoots::default(),
             boots,
             faults,
             napping: Vec::new(),
@@ -175,21 +169,8 @@ impl Shard {
     /// Spreads the first boots out from now.
     pub(super) fn schedule_boots(&mut self) {
         self.reserve = Vec::new();
-        let (now_us, count) = (true_monotonic_us(), self.homes.len() as u64);
-        let fleet = u64::from(self.plan.scenario.fleet.devices);
-        // Each shard begins at another place in a group, so that their groups don't come at once.
-        let (per_s, together, first) = match self.plan.boots_per_s {
-            Some(per_s) => (per_s.get().into(), NEIGHBOURS, self.world.rng.u64(..NEIGHBOURS)),
-            None => (BOOTS_PER_S, 1, 0),
-        };
-        let machine = (self.plan.devices(), CORE_BOOTS_PER_S * self.plan.max_threads.max(1) as u64);
-        let paces = [(fleet, per_s), machine, (count, SHARD_BOOTS_PER_S)];
-        let spread_us =
-            paces.map(|(devices, per_s)| 1_000_000 * devices / per_s).into_iter().fold(0, u64::max);
-        for home in 0..count {
-            let turn = home.saturating_sub((home + first) % together);
-            self.boots.push(tick_after(now_us + spread_us * turn / count), (home as u32, false));
-        }
+        self.first_boots =
+            FirstBoots::new(&self.plan, self.homes.len(), true_monotonic_us(), &mut self.world.rng);
     }
 }
 

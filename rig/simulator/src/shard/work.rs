@@ -7,6 +7,7 @@ use crate::clock::true_monotonic_us;
 use crate::grid::law;
 use crate::home::{COMMAND_BYTES, Footprint, Home, World, end_naps, hear_alarms};
 use crate::network::{Downlinks, fault};
+use crate::protocol::Live;
 use crate::status::{Edge, Work};
 
 /// How much of each kind of work one turn does. Each takes a few hundred microseconds at most.
@@ -25,6 +26,8 @@ const BATCH: usize = 32;
 const MOST_HELD_IN_CALM: u16 = 5;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
+/// About so many may wait for their first ack.
+const MAX_UNACKED: u64 = 10_000;
 
 #[inline(always)]
 fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
@@ -165,11 +168,21 @@ impl Shard {
         self.world.network.flush();
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
-        // Until time 0, devices boot only as fast as the shard can attach them.
-        if !busy && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
-            busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
+        busy |= turn(BOOTS, |now_us, most| self.boot_again(now_us, most));
+        if !busy && self.keeps_up() || now_us >= self.world.grid.zero_us {
+            busy |= turn(BOOTS, |now_us, _| {
+                let home = self.first_boots.take(now_us)?;
+                self.homes[home as usize].power_on(&mut self.world, home, now_us);
+                Some(1)
+            });
         }
-        busy || self.replay_commands() | self.flood()
+        busy | self.flood() || self.replay_commands()
+    }
+
+    /// Whether the servers seat and ack the devices that have booted. Until time 0, more boot only then.
+    fn keeps_up(&self) -> bool {
+        let Live { attached, unacked, .. } = self.world.status.live;
+        self.world.unseated < MAX_UNSEATED && unacked <= Live::STEADY_BACKLOG * (attached + MAX_UNACKED)
     }
 
     #[inline(never)]
@@ -268,11 +281,11 @@ impl Shard {
         Some(self.world.late(Work::Notices, late_us, due.len()))
     }
 
-    fn boot(&mut self, now_us: u64, most: usize) -> Option<usize> {
+    fn boot_again(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (_, due) = self.boots.take(now_us, most)?;
-        for &(home, ends_fault) in due {
+        for &home in due {
             self.homes[home as usize].power_on(&mut self.world, home, now_us);
-            if let Some(recorder) = self.world.recorder.as_mut().filter(|_| ends_fault) {
+            if let Some(recorder) = &mut self.world.recorder {
                 recorder.undisturb(home as usize, now_us);
             }
         }

@@ -1,0 +1,53 @@
+# An edge is no burst of work for the simulator
+
+## The problem
+
+A step of the frequency gives every device a command within 40 ms. The simulator applied each on the real clock, at 170 to 250 ns a device, since the device first had to
+catch up on its nap. With 4 million devices a step took 119 ms at p99 while ten cores were idle, against 67 ms with 2 million. Only commands that changed nothing could wait for the
+device's next visit, and idle time around each step went to catching up beforehand.
+
+## The limit
+
+A device shows nothing of a command before its next sample. So a command needs no visit of its own, and what must happen on time is only this: a late simulator has to make the
+loop late, and show in the lag.
+
+## Options
+
+| Option | On the real clock, for each device | Verdict |
+|---|---|---|
+| Apply it as of its drawn arrival, like a renewal | Nothing | Kinder: a stalled shard would hide from the loop. Not built |
+| A prototype took each command off the wheel, and wrote the real time on its device's line | 28 to 48 ns | A line grew from 32 to 48 bytes and held four commands. Stamps had to be sorted in between waiting renewals, and a first version that didn't made returns to 50 Hz take 162 ms |
+| **Stamp the tick, not the command** | Nothing | Built |
+
+All commands of one tick would get the same stamp anyway. So a fan-out notes one byte for each link, the tick of its arrival, and the shard keeps one real time for each tick. Renewals and
+changes go the same way, so nothing has to be sorted, any number can wait, and devices that don't nap gain too. That removed the line's queue, its `is_current`, and the catching up around steps.
+
+A tick is stamped only when its commands on the real clock have all been delivered. Those are for direct devices, for devices under `hold`, for a napping device that the command makes a voter, and
+for every device in a scenario with an island or with disorderly links.
+
+## Why it is no kinder
+
+- A stamp is a reading of the real clock, in a turn of the shard that owns the device. It is never before the drawn arrival.
+- Renewals used to count as of their drawn arrival. They now count as of their stamp, which is later.
+- The lag counts the commands that it counted before, those that change something. Counting renewals too would have added many early events, and lowered its p99.
+- The work that is put off still has to be done, and makes samples late if there is no time for it.
+
+## The record takes late entries
+
+It was told of a change at its time, and now up to a visit later. Three things depended on that:
+
+| Was | Is |
+|---|---|
+| A shift between activations counted in the 4 ms in which it was told | In the 4 ms of its own time |
+| An edge was forgotten when it closed, so a later answer was missed | It is kept for 3 s more, and an answer counts if its own time is before the close |
+| A streak of like devices ended at each other time or order, so at an edge each device was recorded in full | Up to four streaks are open. Each keeps its followers' times, and counts equal ones together |
+
+`commands_that_are_told_late_give_the_same_record` tells random commands around random steps at once and up to 240 ms late, and compares every row.
+
+## Terms
+
+A device dates a command by five clocks, and looks its ticket up among the command's rolls. Each searched the command's bytes. Neighbours ask the same, so `Terms` now remembers the last answers.
+The prototype of that took renewals from 69 to between 52 and 57 ns a reading.
+
+## What it gave
+
