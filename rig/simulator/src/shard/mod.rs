@@ -117,12 +117,16 @@ impl Shard {
         published.sampling_stopped = now_us.saturating_sub(WINDOW_US) >= self.world.sample_until_us;
     }
 
-    fn finish(mut self, now_us: u64) -> anyhow::Result<String> {
+    fn finish_homes(&mut self, now_us: u64) {
         let known = &mut self.down.known.reader();
         for (index, home) in (0..).zip(&mut self.homes) {
             home.read_commands(&mut self.world, known, index, now_us);
             home.finish(&mut self.world, index, now_us);
         }
+    }
+
+    fn finish(mut self, now_us: u64) -> anyhow::Result<String> {
+        self.finish_homes(now_us);
         if let Some((recorder, record)) = self.world.recorder.zip(self.plan.record.as_ref()) {
             recorder.finish(now_us, record)?;
         }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use nordlicht_record::Part;
+use nordlicht_record::devices::Answer;
 use nordlicht_scenario::{DeviceEffect, Scenario};
 use nordlicht_wire::*;
 
@@ -103,8 +104,7 @@ impl Stage {
     }
 
     pub fn finish(mut self) -> Part {
-        let Shard { homes, world, .. } = &mut self.shard;
-        (0..).zip(homes).for_each(|(index, home)| home.finish(world, index, self.now_us));
+        self.shard.finish_homes(self.now_us);
         self.shard.world.recorder.unwrap().into_part(self.now_us)
     }
 
@@ -241,4 +241,35 @@ fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() 
         rows
     };
     assert_eq!(rows(&full.1).into_iter().zip(rows(&short.1)).find(|(full, short)| full != short), None);
+}
+
+#[test]
+fn stamped_commands_give_the_record_of_commands_on_the_real_clock() {
+    let [at_once, stamped] = [true, false].map(|is_watched| {
+        let mut stage = Stage::new(
+            "devices = 200\nfeeders = 2\nlinks = \"ideal\"\n[[grid]]\nat = 0.3\nuntil = 1.0\nhz = 49.5",
+        );
+        stage.shard.world.grid.has_island = is_watched;
+        stage.run_ms(2500);
+        stage.start();
+        stage.run_ms(330);
+        stage.response = 1000;
+        stage.run_ms(420);
+        // Its command is still waiting for most devices.
+        stage.strike(1, 0..50, DeviceEffect::Hold);
+        stage.run_ms(280);
+        stage.response = 0;
+        stage.run_ms(400);
+        stage.order(Order::End { id: 1 });
+        stage.run_ms(2500);
+        let mut part = stage.finish();
+        part.commands.iter_mut().for_each(|command| command.last_followed_us = 0);
+        part.events.sort_by_key(|event| (event.feeder, event.seat));
+        part
+    });
+    let answers =
+        stamped.responses.iter().filter(|row| row.feeder.is_none() && row.answer == Answer::Applied);
+    assert_eq!(answers.map(|row| row.devices).sum::<u64>(), 200 + 150);
+    assert_eq!((at_once.responses, at_once.shifts), (stamped.responses, stamped.shifts));
+    assert_eq!((at_once.commands, at_once.events), (stamped.commands, stamped.events));
 }
