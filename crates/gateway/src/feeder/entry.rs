@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use nordlicht_core::Totals;
 use nordlicht_core::totals::Planes;
-use nordlicht_store::Plane;
+use nordlicht_store::{Plane, seats_of};
 use nordlicht_wire::{Interval, SeatId};
 
-use super::intervals::Intervals;
+use super::intervals::{Intervals, Word};
 
 #[derive(Clone, Debug, Default)]
 #[repr(align(64))]
@@ -144,11 +144,7 @@ impl Entry {
     }
 
     /// Takes one of `intervals` for each of the plane's seats. There need be none if all are 200 ms.
-    pub(super) fn set_bits(
-        &mut self,
-        plane: &Plane,
-        intervals: &mut impl ExactSizeIterator<Item = Interval>,
-    ) {
+    pub(super) fn set_bits(&mut self, plane: &Plane, intervals: &mut &[Interval]) {
         let Some((last, _)) = plane.words().last() else { return };
         let mut conflicts = Vec::new();
         if plane.words().any(|(index, bits)| bits & self.word(plane.slot, index) != 0) {
@@ -156,12 +152,17 @@ impl Entry {
         }
         let held = self.bits_mut(plane.slot, (last + 1) * 64);
         plane.words().for_each(|(index, bits)| held[index] |= bits);
-        if intervals.len() > 0 || self.unusual.is_some() {
-            for seat in plane.seats() {
-                let interval = intervals.next().unwrap_or_default();
-                let mut claims = self.claims((plane.slot, interval), 0, true).expect("it may grow");
-                conflicts.extend((!claims.fits(seat)).then_some(seat));
-                claims.claim(seat);
+        if !intervals.is_empty() || self.unusual.is_some() {
+            for (index, bits) in plane.words() {
+                let word =
+                    Word::of(bits, intervals.split_off(..bits.count_ones() as usize).unwrap_or_default());
+                let (first_slot, width) =
+                    (if plane.slot > 0 { self.word(0, index) } else { 0 }, self.width());
+                if word.has_short_ones() || self.unusual.is_some() {
+                    let noted = &mut self.unusual.get_or_insert_default().intervals;
+                    conflicts.extend(seats_of(index, noted.clashes(index, word, first_slot)));
+                    noted.note(index, word, width);
+                }
             }
         }
         if !conflicts.is_empty() {
@@ -263,20 +264,20 @@ impl Claims<'_> {
         self.bits[seat as usize / 64] >> (seat % 64) & 1 == 0 && self.fits(seat)
     }
 
-    /// Whether the seat's other readings have this interval. One at 200 ms shows only by its bit in the first slot.
+    /// Whether the seat's other readings have this interval.
     #[inline(always)]
     fn fits(&self, seat: SeatId) -> bool {
-        self.intervals.as_ref().is_none_or(|intervals| match intervals.of(seat) {
-            Some(noted) => noted == self.interval,
-            None => self.earlier.get(seat as usize / 64).is_none_or(|word| word >> (seat % 64) & 1 == 0),
-        })
+        let (index, word) = (seat as usize / 64, Word::alike(1 << (seat % 64), self.interval));
+        let first_slot = || self.earlier.get(index).copied().unwrap_or(0);
+        self.intervals.as_ref().is_none_or(|it| it.clashes(index, word, first_slot()) == 0)
     }
 
     #[inline(always)]
     pub fn claim(&mut self, seat: SeatId) {
-        self.bits[seat as usize / 64] |= 1 << (seat % 64);
+        let (index, bit) = (seat as usize / 64, 1 << (seat % 64));
+        self.bits[index] |= bit;
         if let Some(intervals) = self.intervals.as_mut().filter(|_| self.interval != Interval::Ms200) {
-            intervals.note(seat, self.interval, self.bits.len() * 64);
+            intervals.note(index, Word::alike(bit, self.interval), self.bits.len());
         }
     }
 }

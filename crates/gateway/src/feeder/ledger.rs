@@ -191,7 +191,7 @@ impl Ledger {
 
     /// Adds a block that shares no reading with the ledger.
     fn add(&mut self, block: &Block) {
-        let mut intervals = block.intervals().into_iter();
+        let mut intervals = &block.intervals()[..];
         for plane in block.planes() {
             let entry = self.entry(plane.window);
             entry.set_bits(&plane, &mut intervals);

@@ -13,8 +13,8 @@ use super::{Intake, SeatState};
 use crate::feeder::Ledger;
 use crate::replication::receipts::{Acks, Receipt, Receipts};
 
-/// A seat is loaded from memory while the acks of this many before it are drafted.
-const SEATS_AHEAD: usize = 48;
+/// A seat is loaded from memory while this many before it are visited.
+const SEATS_AHEAD: usize = 96;
 
 /// The readings that one ack names.
 #[derive(Clone, Copy, Default)]
@@ -50,7 +50,8 @@ impl LiveBit {
     /// The oldest window of some dense bits, and the bits from it on.
     #[inline]
     fn from_oldest(first: Window, bits: u32) -> (Window, u32) {
-        (first.plus(bits.trailing_zeros().into()).minus(Self::WINDOWS_BEFORE), bits >> bits.trailing_zeros())
+        let skipped = bits.trailing_zeros();
+        (Window(first.0 + u64::from(skipped)).minus(Self::WINDOWS_BEFORE), bits >> skipped)
     }
 
     /// The reverse, for young readings and another `first`.
@@ -121,8 +122,6 @@ impl Intake {
         receipts.acks = spare;
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
-        let mut visits = Vec::new();
-        self.stirred.take(&self.cells, self.seat_states.len(), &mut visits);
         let fingerprints = &mut self.fingerprints[..];
         self.summaries.add(&self.cells, fingerprints, floor);
         for Note { seat, fingerprint, .. } in &self.late {
@@ -134,38 +133,29 @@ impl Intake {
             self.answer(ask, live);
         }
 
-        if !self.pace.holds() {
-            receipts.acks.reserve(visits.len() + self.late.len());
-        }
+        let due = self.visit_seats(now);
+        receipts.acks.reserve(due.len() + self.late.len());
         let mut drafter =
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
-        for (place, &seat) in visits.iter().enumerate() {
-            visits.get(place + SEATS_AHEAD).inspect(|later| prefetch_at(&self.seat_states, **later as usize));
+        for seat in due {
             let seat_state = &mut self.seat_states[seat as usize];
-            let SeatState { source, slots, dense, key, .. } = *seat_state;
-            (seat_state.slots, seat_state.quota) = Default::default();
-            if slots == 0 {
-                seat_state.sender = None;
-            } else {
-                self.stirred.add(seat);
-                let from_oldest = LiveBit::from_oldest(self.first, slots);
-                if self.pace.waits(seat, from_oldest, dense) {
-                    seat_state.slots = LiveBit::moved(from_oldest, now.minus(1));
-                    continue;
-                }
-                self.contacts.on_heard(seat);
-                let fingerprint = std::mem::take(&mut self.fingerprints[seat as usize]);
-                let (first, slots) = LiveBit::named(self.first, dense, slots);
-                let note = Note { seat, source, first, slots, dense, fingerprint };
-                let draft = receipts.acks.add(source, key);
-                drafter.draft(&note, Verdict::Saved, summaries(&mut tables, &note), draft);
-            }
+            let SeatState { source, dense, key, .. } = *seat_state;
+            let (first, slots) = LiveBit::named(self.first, dense, std::mem::take(&mut seat_state.slots));
+            let fingerprint = std::mem::take(&mut self.fingerprints[seat as usize]);
+            let note = Note { seat, source, first, slots, dense, fingerprint };
+            self.contacts.on_heard(seat);
+            drafter.draft(
+                &note,
+                Verdict::Saved,
+                summaries(&mut tables, &note),
+                receipts.acks.add(source, key),
+            );
         }
         debug_assert!(
-            (0..).zip(&self.seat_states).all(|(seat, it)| it.is_at_rest() || self.stirred.has(seat))
+            (0..).zip(&self.seat_states).all(|(seat, it)| it.is_at_rest() || self.stirred.awaits_visit(seat))
         );
 
         self.late.sort_unstable_by_key(|note| (Stretch::of(note.first), note.seat));
@@ -206,6 +196,31 @@ impl Intake {
         receipts.sources =
             if self.pace.waiting() > 0 { self.sources.clone() } else { std::mem::take(&mut self.sources) };
         receipts
+    }
+
+    /// Gives the seats new quotas, and returns those whose live ack doesn't wait for the next commit.
+    #[inline(never)]
+    fn visit_seats(&mut self, now: Window) -> Vec<SeatId> {
+        let (seat_states, first, next_first) = (&mut self.seat_states[..], self.first, now.minus(1));
+        let mut due = Vec::with_capacity(seat_states.len());
+        self.pace.decide(|pace| {
+            self.stirred.visit(&self.cells, |seat| {
+                prefetch_at(seat_states, seat as usize + SEATS_AHEAD);
+                let seat_state = &mut seat_states[seat as usize];
+                seat_state.quota = Default::default();
+                if seat_state.slots == 0 {
+                    seat_state.sender = None;
+                    return;
+                }
+                let from_oldest = LiveBit::from_oldest(first, seat_state.slots);
+                if pace.waits(seat, from_oldest, seat_state.dense) {
+                    seat_state.slots = LiveBit::moved(from_oldest, next_first);
+                } else {
+                    due.push(seat);
+                }
+            })
+        });
+        due
     }
 
     /// Notes an ack that has only summaries, unless the seat's live ack will have the one that it asks for.

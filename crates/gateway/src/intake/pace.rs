@@ -23,16 +23,15 @@ struct SeatPace {
     wary_acks: u8,
 }
 
-/// One feeder's. Each commit calls [`Self::begin`], then [`Self::waits`] for each seat that has unacked live readings, and
+/// One feeder's. Each commit calls [`Self::begin`], then [`Self::decide`] for the seats that have unacked live readings, and
 /// [`Self::on_saved`] if it reaches both disks.
 ///
 /// No two commits in a row let acks wait, and an ack leaves only if both commits whose readings it names were saved.
 #[derive(Default)]
 pub struct Pace {
     seats: Vec<SeatPace>,
-    /// The newest commit's number, time and window, and whether it lets acks wait.
+    /// The newest commit's number and time, and whether it lets acks wait.
     newest: (u64, ClusterTime),
-    window: Window,
     holds: bool,
     /// True in every second commit.
     is_turn: bool,
@@ -60,7 +59,7 @@ impl Pace {
         self.seats.resize(seats, SeatPace::default());
         let ((last, _), waiting) =
             (std::mem::replace(&mut self.newest, commit), std::mem::take(&mut self.waiting));
-        (self.window, self.is_turn) = (commit.1.window(), !self.is_turn);
+        self.is_turn = !self.is_turn;
         self.holds = self.is_turn && has_next && self.saved == last && self.was_prompt;
         let (commit, rests_on) = (commit.0, (waiting > 0).then_some(last));
         Receipts { commit, rests_on, readings, named: readings + waiting, ..Receipts::default() }
@@ -75,6 +74,37 @@ impl Pace {
         self.waiting
     }
 
+    /// Lets `ask` find out which of this commit's acks wait.
+    #[inline(always)]
+    pub fn decide(&mut self, ask: impl FnOnce(&mut Deciding<'_>)) {
+        let mut deciding = Deciding {
+            seats: &mut self.seats,
+            window: self.newest.1.window(),
+            holds: self.holds,
+            waiting: 0,
+        };
+        ask(&mut deciding);
+        self.waiting = deciding.waiting;
+    }
+
+    /// Returns whether the commit that these receipts rest on was saved too.
+    pub fn on_saved(&mut self, receipts: &Receipts, time: ClusterTime) -> bool {
+        let (newest, began) = self.newest;
+        self.was_prompt = receipts.commit == newest && time.ms() <= began.ms() + PROMPT_MS;
+        let before = std::mem::replace(&mut self.saved, receipts.commit);
+        receipts.rests_on.is_none_or(|it| it == before)
+    }
+}
+
+/// A [`Pace`] in one commit. A loop keeps this in registers.
+pub struct Deciding<'a> {
+    seats: &'a mut [SeatPace],
+    window: Window,
+    holds: bool,
+    waiting: u64,
+}
+
+impl Deciding<'_> {
     /// Takes what a seat's ack would name, and returns whether the ack is to wait. At short intervals each commit fills an
     /// ack, which is not `dense`.
     #[inline(always)]
@@ -91,13 +121,5 @@ impl Pace {
         let next = dense.then(|| first.plus((u32::BITS - slots.leading_zeros()).into()).0 as u8);
         *pace = SeatPace { next, wary_acks };
         false
-    }
-
-    /// Returns whether the commit that these receipts rest on was saved too.
-    pub fn on_saved(&mut self, receipts: &Receipts, time: ClusterTime) -> bool {
-        let (newest, began) = self.newest;
-        self.was_prompt = receipts.commit == newest && time.ms() <= began.ms() + PROMPT_MS;
-        let before = std::mem::replace(&mut self.saved, receipts.commit);
-        receipts.rests_on.is_none_or(|it| it == before)
     }
 }

@@ -18,7 +18,7 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
-/// So many frames are opened together. With more, the hints for later seats would come in bursts that a processor drops.
+/// So many frames are opened together. Their seats are loaded while earlier groups are taken.
 const GROUP: usize = 8;
 
 /// A run while it is taken.
@@ -216,18 +216,18 @@ impl Intake {
         let frame_of = |fresh: &Fresh| &frames[usize::from(fresh.place)];
         let first = (&head(frame_of(&fresh[0])), Known::UsualTime);
         let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
-            let (soon, later) = fresh.split_at(fresh.len().min(LOOK_AHEAD));
+            let (soon, later) = fresh.split_at(fresh.len().min(LOOK_AHEAD + GROUP));
             soon.iter().for_each(|it| slot.warm(it.sample.seat));
-            let (mut later, mut bodies) = (later.chunks(GROUP), [None; GROUP]);
+            let (mut later, mut bodies) = (later.iter(), [None; GROUP]);
             for group in fresh.chunks(GROUP) {
                 let (mut sealed, mut keys) = ([frame_of(&group[0]); GROUP], [slot.key(0); GROUP]);
                 for ((fresh, frame), key) in group.iter().zip(&mut sealed).zip(&mut keys) {
                     (*frame, *key) = (frame_of(fresh), slot.key(fresh.sample.seat));
                 }
-                later.next().unwrap_or_default().iter().for_each(|it| slot.warm(it.sample.seat));
                 let count = group.len();
                 nordlicht_cipher::open_all(&sealed[..count], &keys[..count], &mut bodies[..count]);
                 for (fresh, body) in group.iter().zip(&bodies) {
+                    later.next().inspect(|it| slot.warm(it.sample.seat));
                     let values = body.as_ref().and_then(Reading::valid_values_in);
                     if !values.is_some_and(|values| slot.accept_valid(fresh.sample, values)) {
                         unusual.push(fresh.place);

@@ -107,8 +107,11 @@ impl Slot<'_> {
     }
 
     /// Any key will do for a seat that doesn't exist, since its readings are not accepted.
+    ///
+    /// It also loads the rest of the seat. A processor drops some hints, and would then wait for one seat after another.
     #[inline(always)]
     pub fn key(&self, seat: SeatId) -> &Key {
+        std::hint::black_box(self.latest.get(seat as usize).is_some_and(Latest::has_reading));
         self.seat_states.get(seat as usize).map_or(&Key([0; _]), |it| &it.key)
     }
 
