@@ -27,15 +27,13 @@ impl Gateway {
     /// Whether the gateway may save a block from another: no seat of it is of an enrolment that the saved roster lacks.
     pub(super) fn has_roster_for(&self, block: &Block) -> bool {
         let Some((_, roster)) = self.view.as_ref().filter(|_| self.saved_roster.fits()) else { return false };
-        let seats = roster.table(block.feeder()).map_or(0, |table| table.seats() as usize);
-        let end_of = |(word, bits): (usize, u64)| 64 * (word + 1) - bits.leading_zeros() as usize;
+        let seats = roster.table(block.feeder()).map_or(0, |table| table.seats());
         // A restore under release 0.5 can have left readings on seats that no roster has.
         let is_orphaned = || {
             self.saved_roster.has_saved(roster.version)
                 && block.windows().end <= self.seating.vouching.confirmed_until()
         };
-        block.planes().filter_map(|plane| plane.words().last()).all(|last| end_of(last) <= seats)
-            || is_orphaned()
+        block.seats() <= seats || is_orphaned()
     }
 
     /// The copy's part: what it can vouch for to the owner of these batches.

@@ -19,7 +19,7 @@ use crate::live::Paired;
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
 /// So many frames are opened together. Their seats are loaded while earlier groups are taken.
-const GROUP: usize = 8;
+const GROUP: usize = 16;
 
 /// A run while it is taken.
 pub(super) struct Taking<'a> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{Ack, Key, Kind, SeatId, Stretch, Window};
 
 use crate::counters::Counters;
@@ -36,6 +37,9 @@ pub struct Acks {
 }
 
 impl Acks {
+    /// The place of a draft is loaded while so many before it are written.
+    const AHEAD: usize = 32;
+
     pub fn reserve(&mut self, count: usize) {
         self.drafts.reserve(count);
         self.keys.reserve(count);
@@ -49,6 +53,7 @@ impl Acks {
     #[inline(always)]
     pub fn add(&mut self, source: u32, key: Key) -> &mut [u8; Ack::LEN] {
         let index = self.drafts.len();
+        prefetch_at(&self.drafts, index + Self::AHEAD);
         self.keys.push(key);
         match self.runs.last_mut() {
             Some((last, run)) if *last == source => run.end = index + 1,

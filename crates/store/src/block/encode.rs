@@ -1,7 +1,5 @@
 //! From rows in arrival order to a block.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use multiversion::multiversion;
 use nordlicht_core::frequency::Spread;
@@ -12,7 +10,7 @@ use super::decode::CARRIED;
 use super::fingerprint::Hasher;
 use super::grid::{Grid, place};
 use super::history::{History, Previous};
-use super::{Block, CHECKSUM, Cell, Columns, LENGTH, MAGIC, VERSION, column, plane, varint, widen};
+use super::{Block, CHECKSUM, Cell, Columns, LENGTH, MAGIC, Outline, VERSION, column, plane, varint};
 use crate::{Row, Span};
 
 /// Keeps its buffers between blocks, so the block itself is the only allocation.
@@ -116,7 +114,7 @@ fn sort_into_planes(cells: &[Cell], sorted: &mut Vec<(u32, Cell)>) {
 struct Draft {
     feeder: FeederId,
     span: Span,
-    windows: Range<Window>,
+    outline: Outline,
     history: History,
     columns: Columns,
     /// How many readings have gone into `columns`, and how many of them were a seat's first.
@@ -155,7 +153,6 @@ impl Draft {
         words: impl Iterator<Item = (usize, u64)>,
         mut cell: impl FnMut(usize) -> Cell,
     ) {
-        widen(&mut self.windows, self.span.windows().start.plus(place as u64 / 8));
         self.words.clear();
         self.words.extend(words);
         let (cells, mut count) = (&mut self.cells[..], 0);
@@ -179,6 +176,8 @@ impl Draft {
             totals.breakdown.spread = Spread::of_new(&mhz[..new], totals.readings);
         }
         let fingerprint = self.add_powers_and_states(place as u16, count);
+        let window = self.span.windows().start.plus(place as u64 / 8);
+        self.outline.add(window, fingerprint, self.words[self.words.len() - 1]);
         plane::write(place, &totals, fingerprint, &self.words, &mut self.out);
     }
 
@@ -221,8 +220,8 @@ impl Draft {
         out[LENGTH].copy_from_slice(&len.to_le_bytes());
         let checksum = crc32c::crc32c(&out[CHECKSUM.end..]);
         out[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
-        let (bytes, windows) = (Bytes::copy_from_slice(out), std::mem::take(&mut self.windows));
-        Block { bytes, feeder: self.feeder, span: self.span, readings: all as u32, windows, planes }
+        let (bytes, outline) = (Bytes::copy_from_slice(out), std::mem::take(&mut self.outline));
+        Block { bytes, feeder: self.feeder, span: self.span, readings: all as u32, outline, planes }
     }
 }
 

@@ -52,9 +52,26 @@ pub struct Block {
     feeder: FeederId,
     span: Span,
     readings: u32,
-    windows: Range<Window>,
+    outline: Outline,
     /// Where the planes are. The columns follow them.
     planes: Range<usize>,
+}
+
+/// What is often asked of a block's planes, so that they need not be read again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Outline {
+    windows: Range<Window>,
+    fingerprint: u64,
+    seats: u32,
+}
+
+impl Outline {
+    /// Takes the block's next plane, and the last word of its seats.
+    fn add(&mut self, window: Window, fingerprint: u64, (word, bits): (usize, u64)) {
+        self.windows = if self.windows.is_empty() { window } else { self.windows.start }..window.plus(1);
+        self.fingerprint = self.fingerprint.wrapping_add(fingerprint);
+        self.seats = self.seats.max(64 * (word as u32 + 1) - bits.leading_zeros());
+    }
 }
 
 impl From<Block> for Bytes {
@@ -132,19 +149,19 @@ impl Block {
         let (feeder, span) = (input.varint()?, Span(input.varint()?));
         let count: u32 = input.varint()?;
         let start = bytes.len() - input.0.len();
-        let (mut readings, mut previous, mut windows) = (0u32, None, Range::default());
+        let (mut readings, mut previous, mut outline) = (0u32, None, Outline::default());
         for _ in 0..count {
             let plane = Plane::read(&mut input, span)?;
             let place = Some((plane.window, plane.slot));
-            if place < previous || !span.windows().contains(&plane.window) || !plane.is_sound() {
+            if place < previous || !span.windows().contains(&plane.window) {
                 return Err(Damage::Malformed);
             }
+            outline.add(plane.window, plane.fingerprint, plane.check()?);
             readings = readings.checked_add(plane.totals.readings).ok_or(Damage::Malformed)?;
             previous = place;
-            widen(&mut windows, plane.window);
         }
         let planes = start..bytes.len() - input.0.len();
-        Ok(Self { bytes, feeder, span, readings, windows, planes })
+        Ok(Self { bytes, feeder, span, readings, outline, planes })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -171,18 +188,18 @@ impl Block {
 
     /// From its first window to its last.
     pub fn windows(&self) -> Range<Window> {
-        self.windows.clone()
+        self.outline.windows.clone()
+    }
+
+    /// Its last seat, plus one.
+    pub fn seats(&self) -> u32 {
+        self.outline.seats
     }
 
     /// It covers all that its readings say, and adds over disjoint sets.
     pub fn fingerprint(&self) -> u64 {
-        self.planes().fold(0, |sum, plane| sum.wrapping_add(plane.fingerprint))
+        self.outline.fingerprint
     }
-}
-
-/// Adds the window of a block's next plane.
-fn widen(windows: &mut Range<Window>, window: Window) {
-    *windows = if windows.is_empty() { window } else { windows.start }..window.plus(1);
 }
 
 /// A block's values, each column in the order of its planes and their seats.

@@ -70,18 +70,19 @@ impl<'a> Plane<'a> {
         })
     }
 
-    /// Whether the seats match the count, and the totals are ones that so many readings can have.
-    pub(super) fn is_sound(&self) -> bool {
+    /// Checks that the seats match the count, and that so many readings can have the totals. Returns the last word of seats.
+    pub(super) fn check(&self) -> Result<(usize, u64), Damage> {
         let (count, last) =
-            self.seats.fold((0, 0), |(count, _), (word, bits)| (count + u64::from(bits.count_ones()), word));
-        count == u64::from(self.totals.readings)
+            self.seats.fold((0, (0, 0)), |(count, _), word| (count + u64::from(word.1.count_ones()), word));
+        let is_sound = count == u64::from(self.totals.readings)
             && count > 0
             && u64::from(self.totals.eighths) <= count * 8
-            && last < SEATS as usize / 64
+            && last.0 < SEATS as usize / 64
             && self.totals.watt_eighths.unsigned_abs() <= count << 34
             && self.totals.frequency_sum_mhz <= count << 16
             && self.totals.breakdown.watt_eighths.iter().all(|sum| sum.unsigned_abs() <= count << 34)
-            && self.totals.breakdown.mode_eighths.iter().copied().map(u64::from).sum::<u64>() <= count * 8
+            && self.totals.breakdown.mode_eighths.iter().copied().map(u64::from).sum::<u64>() <= count * 8;
+        is_sound.then_some(last).ok_or(Damage::Malformed)
     }
 }
 
