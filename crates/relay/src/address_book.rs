@@ -14,8 +14,8 @@ use nordlicht_core::{ClusterMap, Mono, WallTime};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxBuildHasher;
 
-use crate::Dispatch;
 use crate::subscriptions::LIFETIME;
+use crate::{Dispatch, List};
 
 const NAME: &str = "listeners";
 const MOST_BYTES: u64 = 256 << 20;
@@ -24,7 +24,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_FOR_EACH: Duration = Duration::from_micros(50);
 
 type Lists<T> = Vec<(RegionId, T)>;
-type Snapshot = (WallTime, Lists<Arc<[Listener]>>);
+type Snapshot = (WallTime, Lists<List>);
 
 pub struct AddressBook {
     saved: Receiver<Lists<Vec<Listener>>>,
@@ -54,14 +54,16 @@ impl AddressBook {
         if let Ok(lists) = self.saved.try_recv() {
             for (region, mut listeners) in lists {
                 listeners.retain(|it| map.placement(it.feeder).is_some_and(|it| it.relays.contains(&me)));
-                // As the other relay would lend them.
-                listeners.iter_mut().for_each(|it| it.is_first = !it.is_first);
-                dispatch().borrow(now, region, &listeners);
+                dispatch().borrow(
+                    now,
+                    region,
+                    listeners.into_iter().map(|it| Listener { partner: None, ..it }),
+                );
             }
             self.due = Some(now + PAUSE);
         }
         if self.due.is_some_and(|due| now >= due) {
-            let lists = Vec::from_iter(dispatch().deliveries(now));
+            let lists = dispatch().lists(now);
             let count: usize = lists.iter().map(|(_, listeners)| listeners.len()).sum();
             self.due = Some(now + PAUSE + PAUSE_FOR_EACH * count as u32);
             _ = self.to_save.try_send((wall, lists));
@@ -98,7 +100,7 @@ fn read(disk: &dyn Disk, wall: WallTime) -> Option<Lists<Vec<Listener>>> {
     (age(wall, WallTime(written_us)) < LIFETIME).then_some(lists)
 }
 
-fn write(disk: &dyn Disk, wall: WallTime, lists: &[(RegionId, Arc<[Listener]>)]) -> io::Result<()> {
+fn write(disk: &dyn Disk, wall: WallTime, lists: &[(RegionId, List)]) -> io::Result<()> {
     let lists = Vec::from_iter(lists.iter().map(|(region, listeners)| (region, &listeners[..])));
     let mut bytes = postcard::to_stdvec(&(wall.0, lists)).expect("plain data always encodes");
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());

@@ -1,6 +1,6 @@
 //! Runs a relay: one thread for other nodes, one for votes, one for hellos and the census, and its [`Senders`] for commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Builder};
@@ -10,12 +10,12 @@ use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::member::{CommandKeys, LIST_IS_HELD_BACK, MemberMessage, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{Key, RegionId, Reminder, Vote};
+use nordlicht_wire::{FeederId, Key, RegionId, Reminder, Vote};
 
 use crate::address_book::AddressBook;
 use crate::key_list::OwnList;
 use crate::senders::Senders;
-use crate::{DeviceClocks, Dispatch, Electorate, Found, Heard, Misdirected, Reception, Relay, Teller};
+use crate::{DeviceClocks, Dispatch, Electorate, Found, Heard, Misdirected, Reception, Relay, Teller, lend};
 
 /// Votes come by the thousand each second, and are taken in rounds, one before each digest. A vote that is news starts a
 /// round at once. It ends when no vote waits, or after so long.
@@ -68,6 +68,8 @@ struct Shared {
     found: Mutex<Vec<Found>>,
     detours: Mutex<Vec<Found>>,
     census: Mutex<Vec<(NodeId, CensusMessage)>>,
+    /// A question that is repeated while it waits is answered once.
+    borrowers: Mutex<BTreeSet<(NodeId, Vec<FeederId>)>>,
     heard: Mutex<Heard>,
     for_teller: Mutex<ForTeller>,
     key_list: Mutex<OwnList>,
@@ -96,6 +98,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         found: Mutex::default(),
         detours: Mutex::default(),
         census: Mutex::default(),
+        borrowers: Mutex::default(),
         heard: Mutex::default(),
         for_teller: Mutex::default(),
         key_list: Mutex::default(),
@@ -146,6 +149,7 @@ impl Shared {
             let now = node.now();
             relay.tick(now, &mut out);
             *lock(&self.key_list) = relay.key_list;
+            lock(&self.borrowers).extend(relay.borrowers.drain(..));
             if let Some((version, places)) = relay.former_relays.take() {
                 self.own_restore.store(version, Relaxed);
                 let mut words = SendBatch::default();
@@ -252,6 +256,12 @@ impl Shared {
         while !self.node.stopping() {
             let membership = lock(&self.membership).clone();
             reception.key_list = *lock(&self.key_list);
+            let borrowers = std::mem::take(&mut *lock(&self.borrowers));
+            for borrower in borrowers {
+                let lists = self.senders.dispatch().lists(self.node.now());
+                lend(borrower, lists, &mut out);
+                self.node.flush(&mut out);
+            }
             let Some(Membership { map, roster, clocks: Some(clocks) }) = membership else {
                 self.socket.recv_part(LANES.len(), &mut arrived);
                 let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
@@ -293,8 +303,9 @@ impl Shared {
             }
             reception.tick(now, &mut out);
             self.node.flush(&mut out);
-            if let Some((region, deliveries)) = reception.relist(now) {
-                self.senders.dispatch().set_deliveries(region, deliveries);
+            let updates = reception.updates(now);
+            if !updates.is_empty() {
+                self.senders.dispatch().update(updates);
             }
             if now.since(counted) >= COUNTING {
                 counted = now;

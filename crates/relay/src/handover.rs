@@ -5,12 +5,14 @@
 //! deposit their concentrators with the controllers, and borrow from those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Listener};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, RELAY_PARTING, Role};
 use nordlicht_wire::{FeederId, RegionId};
+
+use crate::dispatch::List;
+use crate::subscriptions::SLOWEST;
 
 const RETRY: Duration = Duration::from_millis(50);
 /// So many fit the urgent lane. The bulk lane would have to connect first.
@@ -71,15 +73,21 @@ impl Handover {
     }
 }
 
+/// How this relay serves a listener that it has borrowed. A direct device that the lender doesn't leave to another
+/// relay needs only second copies from this one, and its NAT may not even let those through yet.
+pub fn as_borrowed(lender: NodeId, lent: Listener) -> Listener {
+    let is_served = lender.role == Role::Relay && (lent.is_first || lent.partner.is_none());
+    if is_served && lent.round_trip_ms < SLOWEST {
+        Listener { is_first: false, partner: Some(lender.index), ..lent }
+    } else {
+        Listener { is_first: !lent.is_first, partner: None, ..lent }
+    }
+}
+
 /// Tells `asker` who listens on these feeders. Even nobody is an answer.
-pub fn answer(
-    asker: NodeId,
-    feeders: &[FeederId],
-    regions: impl Iterator<Item = (RegionId, Arc<[Listener]>)>,
-    out: &mut Outbox,
-) {
-    let feeders: BTreeSet<&FeederId> = feeders.iter().collect();
-    for (region, listeners) in regions {
+pub fn lend((asker, feeders): (NodeId, Vec<FeederId>), lists: Vec<(RegionId, List)>, out: &mut Outbox) {
+    let feeders = BTreeSet::from_iter(feeders);
+    for (region, listeners) in lists {
         let shared: Vec<Listener> =
             listeners.iter().filter(|it| feeders.contains(&it.feeder)).copied().collect();
         ControlMessage::listeners(region, &shared).for_each(|part| out.send(asker, Message::Control(part)));
@@ -134,6 +142,21 @@ mod tests {
     }
 
     #[test]
+    fn a_borrower_stands_back_only_for_direct_devices_that_the_lender_serves_first() {
+        let served = |lender: Role, round_trip_ms, is_first, partner| {
+            let lent =
+                Listener { address: ([10, 0, 0, 1], 1).into(), feeder: 0, round_trip_ms, is_first, partner };
+            as_borrowed(lender.node(7), lent).partner
+        };
+        let by_a_relay = [(true, Some(0)), (false, None), (false, Some(0))];
+        assert_eq!(by_a_relay.map(|it| served(Role::Relay, 20, it.0, it.1)), [Some(7), Some(7), None]);
+        assert_eq!(
+            [served(Role::Relay, SLOWEST, true, None), served(Role::Controller, 20, true, None)],
+            [None; 2]
+        );
+    }
+
+    #[test]
     fn an_answer_has_only_the_askers_feeders_and_fits_the_urgent_lane() {
         let address = (Ipv6Addr::from_bits(u128::MAX), u16::MAX).into();
         let all: Vec<_> = (0..240)
@@ -146,7 +169,7 @@ mod tests {
             })
             .collect();
         let (mut out, mut feeders) = (Outbox::default(), Vec::new());
-        answer(Role::Relay.node(0), &[0, 1], [(0, all.into())].into_iter(), &mut out);
+        lend((Role::Relay.node(0), vec![0, 1]), vec![(0, all.into())], &mut out);
         for (_, message) in &out.0 {
             // High feeder numbers take two more bytes each.
             assert!(

@@ -15,6 +15,7 @@ mod dismissals;
 mod dispatch;
 mod driver;
 mod electorate;
+mod habit;
 mod handover;
 mod held;
 mod hello_limiter;
@@ -22,6 +23,7 @@ mod histories;
 mod invitations;
 mod key_list;
 mod lookups;
+mod misses;
 mod reception;
 mod round_trips;
 mod senders;
@@ -35,15 +37,16 @@ use std::net::SocketAddr;
 use std::ops::DerefMut;
 
 pub use device_clocks::DeviceClocks;
-pub use dispatch::{Batch, Dispatch, Group};
+pub use dispatch::{Batch, Dispatch, List, Thrift, Update};
 pub use electorate::Electorate;
+pub use handover::lend;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{EnrolmentMessage, RosterAnswer};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{DeviceId, RegionId, Seat};
+use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat};
 pub use reception::Reception;
 pub use teller::{Heard, Misdirected, Teller};
 
@@ -68,6 +71,8 @@ pub struct Relay {
     pub census: Vec<(NodeId, CensusMessage)>,
     /// And this, for [`Teller::on_estimate`].
     pub estimates: BTreeMap<RegionId, u16>,
+    /// And this, for [`lend`]: the relays that ask who listens on some feeders.
+    pub borrowers: Vec<(NodeId, Vec<FeederId>)>,
     /// And this: the version of a restore, and the places that it has taken relays from.
     pub former_relays: Option<(u64, Vec<SocketAddr>)>,
 }
@@ -84,6 +89,7 @@ impl Relay {
             detours: Vec::new(),
             census: Vec::new(),
             estimates: BTreeMap::new(),
+            borrowers: Vec::new(),
             former_relays: None,
         }
     }
@@ -146,7 +152,7 @@ impl Relay {
                 return true;
             }
             (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
-                handover::answer(from, &feeders, dispatch().deliveries(now), out);
+                self.borrowers.push((from, feeders))
             }
             (
                 Role::Relay | Role::Controller,
@@ -154,7 +160,11 @@ impl Relay {
             ) => {
                 self.handover.on_answer(from);
                 if !listeners.is_empty() {
-                    dispatch().borrow(now, region, &listeners);
+                    dispatch().borrow(
+                        now,
+                        region,
+                        listeners.into_iter().map(|it| handover::as_borrowed(from, it)),
+                    );
                 }
             }
             _ => {}

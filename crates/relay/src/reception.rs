@@ -1,12 +1,13 @@
 //! All that devices send to a relay, but for their votes. Above all, it answers hellos.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::census::CensusMessage;
-use nordlicht_core::message::control::{ControlMessage, Listener};
+use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{
@@ -21,19 +22,22 @@ use crate::counters::Counters;
 use crate::detours::Detours;
 use crate::directory::Directory;
 use crate::dismissals::Dismissals;
-use crate::dispatch::Group;
+use crate::dispatch::Update;
 use crate::electorate::{Constituency, Electorate};
 use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
 use crate::histories::Histories;
 use crate::key_list::OwnList;
 use crate::lookups::Lookups;
+use crate::misses::Misses;
 use crate::round_trips::RoundTrips;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
 use crate::teller::{Heard, Misdirected};
 
-/// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
-const RELIST: Duration = Duration::from_secs(1);
+/// How often it looks for subscriptions that have run out.
+const REVIEW: Duration = Duration::from_secs(1);
+/// Commands wait while the dispatch takes so many.
+const UPDATES_AT_ONCE: usize = 4096;
 /// How often it tells the controllers of its concentrators, for a [successor](crate::handover).
 const DEPOSIT: Duration = Duration::from_secs(2);
 /// Hellos of devices that are not enrolled, or have ended keys, leave no state, so they can be replayed. This bounds the answers.
@@ -79,9 +83,6 @@ fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
 struct Region {
     /// Those in `Reception::feeders`.
     feeders: Vec<FeederId>,
-    listed_at: Mono,
-    listed: usize,
-    changed: bool,
     next_deposit: Mono,
 }
 
@@ -101,6 +102,10 @@ pub struct Reception {
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
     regions: Vec<Region>,
+    next_review: Mono,
+    updates: VecDeque<Update>,
+    /// By partner, over all feeders. One feeder may have no hello for seconds.
+    misses: FxHashMap<u16, Misses>,
     electorate: Arc<Electorate>,
     /// The driver drains this, for [`crate::Teller::on_datagram`].
     pub votes: Misdirected,
@@ -132,6 +137,9 @@ impl Reception {
             feeders: FxHashMap::default(),
             guest_seats: 0,
             regions: Vec::new(),
+            next_review: Mono(0),
+            updates: VecDeque::new(),
+            misses: FxHashMap::default(),
             electorate: Arc::default(),
             votes: Misdirected::default(),
             unique: u128::from(boot) << 16,
@@ -157,7 +165,7 @@ impl Reception {
         self.census.configure(map, roster);
         self.electorate = Arc::new(self.electorate.succeeded(self.me, map, roster));
         self.regions.resize_with(self.electorate.regions.len(), Region::default);
-        self.regions.iter_mut().for_each(|region| region.changed = true);
+        self.next_review = Mono(0);
         for (&id, feeder) in &mut self.feeders {
             feeder.follow(self.me, id, map);
         }
@@ -284,7 +292,7 @@ impl Reception {
                 self.unique += 1;
                 let prompt =
                     Welcome { device, ..Welcome::default() }.seal(&master.device_key(device), self.unique);
-                feeder.subscriptions.ways_to(now, seat).for_each(|to| send(to, &prompt));
+                feeder.subscriptions.ways_to(now, seat.index).for_each(|to| send(to, &prompt));
             }
         }
     }
@@ -321,38 +329,31 @@ impl Reception {
         let mut regions = (0..=RegionId::MAX).zip(&mut self.regions);
         let Some((id, region)) = regions.find(|(_, it)| now >= it.next_deposit) else { return };
         region.next_deposit = now + DEPOSIT;
-        let all = region.feeders.iter().flat_map(|id| self.feeders[id].subscriptions.concentrators(now, *id));
+        let all = region.feeders.iter().flat_map(|id| self.feeders[id].subscriptions.concentrators(now));
         for part in ControlMessage::listeners(id, &Vec::from_iter(all)) {
             let controllers = &self.electorate.regions[usize::from(id)].controllers;
             controllers.iter().for_each(|to| out.send(*to, Message::Control(part.clone())));
         }
     }
 
-    /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
-    pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Listener]>)> {
-        let due = (0..=RegionId::MAX).zip(&mut self.regions).filter(|(_, region)| {
-            // Listing holds up hellos, so a long list is made less often.
-            let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
-            let is_served = !region.feeders.is_empty() || region.listed > 0;
-            is_served && now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
-        });
-        // Changes go first, but only by so much that no region waits for ever.
-        let (id, region) =
-            due.min_by_key(|(_, region)| region.listed_at + RELIST * u32::from(!region.changed))?;
-        let mut deliveries = Vec::with_capacity(region.listed);
-        region.feeders.retain(|id| {
-            let feeder = self.feeders.get_mut(id).expect("a region lists only feeders that are held");
-            feeder.subscriptions.deliveries(now, *id, &mut deliveries);
-            let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
-            if !stays {
-                self.guest_seats -= feeder.guest_seats;
-                self.feeders.remove(id);
+    /// The next changes to the listeners, for [`super::Dispatch::update`]. Call it after each round.
+    pub fn updates(&mut self, now: Mono) -> Vec<Update> {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW;
+            for region in &mut self.regions {
+                region.feeders.retain(|id| {
+                    let feeder = self.feeders.get_mut(id).expect("a region lists only feeders that are held");
+                    let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
+                    feeder.subscriptions.review(if stays { now } else { now + LIFETIME }, &mut self.updates);
+                    if !stays {
+                        self.guest_seats -= feeder.guest_seats;
+                        self.feeders.remove(id);
+                    }
+                    stays
+                });
             }
-            stays
-        });
-        deliveries.sort_by_key(Group::of);
-        (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
-        Some((id, deliveries.into()))
+        }
+        self.updates.drain(..self.updates.len().min(UPDATES_AT_ONCE)).collect()
     }
 
     pub fn add_counters(&self, now: Mono, report: &mut Report) {
@@ -362,8 +363,6 @@ impl Reception {
             Some(ms) => report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0),
             None => report.gauges.remove("loop_downlink_seconds"),
         };
-        let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
-        report.gauges.insert("relay_listeners".into(), listeners as f64);
         report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
         let oversized = self.census.oversized();
         let devices = oversized.iter().map(|(_, it)| f64::from(it.devices)).fold(0.0, |sum, it| sum + it);
@@ -472,45 +471,47 @@ impl Reception {
             let (Some(map), Some(roll)) = (&self.map, self.roster.roll(seat.feeder)) else { return };
             let region = &mut self.regions[usize::from(roll.region)];
             let guest_seats = if roll.table().is_some() { 0 } else { roll.seats() };
-            let mut may_rest = false;
-            let (addresses, greeting) = match self.feeders.entry(seat.feeder) {
+            let (addresses, mut subscriptions) = match self.feeders.entry(seat.feeder) {
                 Entry::Vacant(_) if self.guest_seats + guest_seats > MAX_GUEST_SEATS => {
-                    (addresses(seat.feeder, map), Greeting::Refreshed)
+                    (addresses(seat.feeder, map), None)
                 }
                 entry => {
                     let feeder = entry.or_insert_with(|| {
-                        let mut feeder = Feeder { guest_seats, ..Feeder::default() };
+                        let subscriptions = Subscriptions::new(seat.feeder, roll.region);
+                        let mut feeder = Feeder { subscriptions, guest_seats, ..Feeder::default() };
                         feeder.follow(self.me, seat.feeder, map);
                         region.feeders.push(seat.feeder);
                         self.guest_seats += guest_seats;
                         feeder
                     });
                     feeder.greeted = now;
-                    let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
-                    may_rest = feeder.subscriptions.may_rest(seat.index, &hello);
-                    (feeder.addresses, greeting)
+                    (feeder.addresses, Some(&mut feeder.subscriptions))
                 }
             };
             let Some((gateways, relays)) = addresses else { return };
-            if greeting == Greeting::Replayed {
-                self.counters.replayed += 1;
-                return;
+            if let Some(subscriptions) = &mut subscriptions {
+                match subscriptions.on_hello(now, (seat.index, &hello, from), &mut self.updates) {
+                    Greeting::Replayed => return self.counters.replayed += 1,
+                    Greeting::ChangedTrust => self.next_review = now,
+                    Greeting::Refreshed => {}
+                }
+                if let Some((partner, has_missed)) = subscriptions.word_on_partner(&hello) {
+                    let misses = self.misses.entry(partner).or_default();
+                    self.updates
+                        .extend(misses.note(has_missed).then(|| Update::Doubted(partner, misses.are_many())));
+                }
             }
-            region.changed |= greeting == Greeting::Subscribed;
             self.counters.hellos += 1;
             self.held.on_hello(now, seat, hello.held_by);
             self.round_trips.add(hello.round_trip_ms);
             let Constituency { panel, invitations, .. } = &self.electorate.regions[usize::from(roll.region)];
             let rank = invitations.rank(now, seat, panel.rank(lot, time));
-            Some(Place {
-                seat,
-                feeder: seat.feeder,
-                region: roll.region,
-                rank,
-                gateways,
-                relays,
-                ticket: self.census.on_hello(now, seat, &hello, may_rest && rank >= Vote::NOMINAL_QUOTA),
-            })
+            let may_rest = subscriptions.as_ref().is_some_and(|it| it.may_rest(seat.index, &hello));
+            let ticket = self.census.on_hello(now, seat, &hello, may_rest && rank >= Vote::NOMINAL_QUOTA);
+            if let Some(subscriptions) = subscriptions {
+                subscriptions.on_welcome(now, seat.index, ticket.map(|it| it.life_s), &mut self.updates);
+            }
+            Some(Place { seat, feeder: seat.feeder, region: roll.region, rank, gateways, relays, ticket })
         } else {
             self.counters.not_enrolled += 1;
             self.census.on_stranger(now, &hello);

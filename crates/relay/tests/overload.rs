@@ -175,9 +175,7 @@ impl Relay {
         }
         let now = Mono(ms * 1000);
         self.reception.tick(now, &mut Default::default());
-        if let Some((region, deliveries)) = self.reception.relist(now) {
-            self.dispatch.set_deliveries(region, deliveries);
-        }
+        self.dispatch.update(self.reception.updates(now));
         while self.busy_us[1] < (ms + 1) * 1000
             && let Some(batch) = self.dispatch.next_batch(now)
         {
@@ -303,7 +301,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
             let is_direct = |it: &&Device<_>| it.attachment().is_some_and(|(_, path)| !path.bundled);
             trace.push(Second {
                 hellos: std::mem::take(&mut hellos),
-                listeners: relays[0].dispatch.deliveries(Mono(now.0)).map(|(_, all)| all.len()).sum(),
+                listeners: relays[0].dispatch.lists(Mono(now.0)).iter().map(|(_, all)| all.len()).sum(),
                 direct: devices.iter().filter(is_direct).count(),
                 reverted: devices.iter().filter(|it| it.order(now).is_none()).count(),
             });

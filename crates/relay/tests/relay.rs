@@ -14,7 +14,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
 };
-use nordlicht_relay::{Dispatch, Reception, Teller};
+use nordlicht_relay::{Dispatch, Reception, Teller, Thrift, Update};
 use nordlicht_wire::{
     Anchor, Command, CommandHead, Epoch, FeederRegion, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat,
     SigningKey, Vote, Welcome, phase_ms,
@@ -79,27 +79,37 @@ fn greet(
     welcome
 }
 
-fn listeners(reception: &mut Reception, ms: u64) -> Vec<u16> {
-    reception.relist(at(ms)).unwrap().1.iter().map(|delivery| delivery.address.port()).collect()
+/// The ports that the dispatch serves once it has the reception's updates, the most urgent first.
+fn listeners(reception: &mut Reception, dispatch: &mut Dispatch, ms: u64) -> Vec<u16> {
+    dispatch.update(reception.updates(at(ms)));
+    ports(dispatch, ms)
+}
+
+fn ports(dispatch: &mut Dispatch, ms: u64) -> Vec<u16> {
+    dispatch.lists(at(ms)).iter().flat_map(|(_, list)| list.iter()).map(|it| it.address.port()).collect()
+}
+
+fn serve(dispatch: &mut Dispatch, region: u16, all: impl IntoIterator<Item = Listener>) {
+    dispatch.update(all.into_iter().map(|it| Update::Listed(region, it, Thrift::None)));
 }
 
 #[test]
 fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
-    let mut relay = reception(0);
+    let (mut relay, dispatch) = (reception(0), &mut Dispatch::new(BOOT));
     assert_eq!(greet(&mut relay, 5, 2, 100, 0).unwrap().place.unwrap().seat, Seat { feeder: 0, index: 5 });
     greet(&mut relay, 6, 2, 100, 0).unwrap();
     assert_eq!(greet(&mut relay, 5, 2, 666, 0), None);
     assert_eq!(greet(&mut relay, 6000, 2, 666, 0).unwrap().place, None);
-    assert_eq!(listeners(&mut relay, 0), [100]);
+    assert_eq!(listeners(&mut relay, dispatch, 0), [100]);
 
     for counter in 3..1000 {
         greet(&mut relay, 6, counter, 1000 + counter as u16, 0).unwrap();
     }
-    let mut ports = listeners(&mut relay, 2000);
+    let mut ports = listeners(&mut relay, dispatch, 2000);
     ports.sort_unstable();
     assert_eq!(ports, [100, 1999]);
-    assert_eq!(listeners(&mut relay, 99_000).len(), 2);
-    assert!(listeners(&mut relay, 101_000).is_empty());
+    assert_eq!(listeners(&mut relay, dispatch, 99_000).len(), 2);
+    assert!(listeners(&mut relay, dispatch, 101_000).is_empty());
 }
 
 #[test]
@@ -185,30 +195,30 @@ fn hellos_are_shed_only_while_a_backlog_lasts() {
 
 #[test]
 fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
-    let mut relay = reception(2);
+    let (mut relay, dispatch) = (reception(2), &mut Dispatch::new(BOOT));
     greet(&mut relay, 5, 2, 100, 0).unwrap();
-    assert_eq!(listeners(&mut relay, 0), [100]);
-    assert!(listeners(&mut relay, 4000).is_empty());
+    assert_eq!(listeners(&mut relay, dispatch, 0), [100]);
+    assert!(listeners(&mut relay, dispatch, 4000).is_empty());
 }
 
 #[test]
 fn a_device_that_greeted_just_before_its_feeder_moved_stays_subscribed_and_so_does_one_that_was_early() {
     for index in [0, 2] {
-        let mut relay = reception(index);
+        let (mut relay, dispatch) = (reception(index), &mut Dispatch::new(BOOT));
         greet(&mut relay, 5, 2, 5, 10);
         place(&mut relay, 2, [2, 1], 6000);
-        assert_eq!(listeners(&mut relay, 31_000), [5]);
+        assert_eq!(listeners(&mut relay, dispatch, 31_000), [5]);
     }
 }
 
 #[test]
 fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
     let [first, second] = [0, 1].map(|index| {
-        let mut relay = reception(index);
+        let (mut relay, dispatch) = (reception(index), &mut Dispatch::new(BOOT));
         for device in 0..40 {
             greet(&mut relay, device, 2, device as u16, if device < 32 { 10 } else { 64 });
         }
-        listeners(&mut relay, 0)
+        listeners(&mut relay, dispatch, 0)
     });
     assert!(first[..8].iter().chain(&second[..8]).all(|port| *port >= 32));
     assert!(first[..4].iter().all(|port| !second[..4].contains(port)));
@@ -324,7 +334,7 @@ fn listener(port: u16, round_trip_ms: u8) -> Listener {
 fn dispatch() -> Dispatch {
     let mut dispatch = Dispatch::new(BOOT);
     for region in 0..2 {
-        dispatch.set_deliveries(region, (0..320).map(|port| listener(port, 10)).collect());
+        serve(&mut dispatch, region, (0..320).map(|port| listener(port, 10)));
     }
     dispatch
 }
@@ -361,7 +371,7 @@ fn fan_outs_that_never_finish_show_how_long_they_have_taken() {
 #[test]
 fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     let mut dispatch = dispatch();
-    dispatch.borrow(at(0), 0, &[5, 900, 900].map(|port| listener(port, 90)));
+    dispatch.borrow(at(0), 0, [5, 900, 900].map(|port| listener(port, 90)));
     dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change, &[]);
     assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
     dispatch.push(at(43_000), command(0, 1, 2, at(43_000)), Purpose::Change, &[]);
@@ -371,13 +381,10 @@ fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
 #[test]
 fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
     let mut dispatch = Dispatch::new(BOOT);
-    let lent = |dispatch: &mut Dispatch, ms| -> Vec<u16> {
-        dispatch.deliveries(at(ms)).flat_map(|(_, all)| all.to_vec()).map(|it| it.address.port()).collect()
-    };
-    dispatch.borrow(at(0), 0, &[listener(1, 90)]);
-    assert_eq!(lent(&mut dispatch, 0), [1]);
-    dispatch.set_deliveries(0, [listener(2, 50)].into());
-    assert_eq!([1, 43_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
+    dispatch.borrow(at(0), 0, [listener(1, 90)]);
+    assert_eq!(ports(&mut dispatch, 0), [1]);
+    serve(&mut dispatch, 0, [listener(2, 50)]);
+    assert_eq!([1, 43_000].map(|ms| ports(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
 }
 
 #[test]
@@ -418,12 +425,12 @@ proptest! {
         relay.on_datagram(at(0), TIME, arrival, |_| panic!("garbage was answered"));
         teller.on_datagram(at(0), TIME, arrival);
         dispatch.push(at(0), bytes.into(), Purpose::Change, &[]);
-        prop_assert!(passed_on(&mut teller).is_empty() && relay.relist(at(0)).is_none() && dispatch.backlog() == 0);
+        prop_assert!(passed_on(&mut teller).is_empty() && relay.updates(at(0)).is_empty() && dispatch.backlog() == 0);
     }
 }
 
 #[test]
-fn every_one_of_many_regions_is_listed_though_a_round_lists_only_one() {
+fn every_one_of_many_regions_gets_its_listeners_and_loses_them() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
     place_regions(&mut relay, 1, [0, 1], &[1; 500]);
     for device in 0..500 {
@@ -436,11 +443,12 @@ fn every_one_of_many_regions_is_listed_though_a_round_lists_only_one() {
         );
         relay.on_found(at(0), TIME, (device, Some(Seat { feeder: device as u16, index: 0 })), |_, _| ());
     }
-    for rounds in [0..500, 500..1000] {
-        let mut listed = Vec::from_iter(rounds.map(|round| relay.relist(at(round * 10)).unwrap().0));
-        listed.sort_unstable();
-        assert!(listed.into_iter().eq(0..500));
-    }
+    let mut dispatch = Dispatch::new(BOOT);
+    dispatch.update(relay.updates(at(0)));
+    assert!(
+        dispatch.lists(at(0)).iter().map(|(region, list)| (*region, list.len())).eq((0..500).zip([1; 500]))
+    );
+    assert!(listeners(&mut relay, &mut dispatch, 100_000).is_empty());
 }
 
 #[test]

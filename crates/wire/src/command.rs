@@ -241,6 +241,25 @@ impl<'a> Command<'a> {
         key.verify_strict(self.signed, &Signature::from_bytes(self.signature)).map_err(|_| Rejected::Forged)
     }
 
+    /// Whether a device that holds the `earlier` command would gain nothing but a later hold, and the count of newer tickets.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        /// A controller sends no command for so little either.
+        const SAME_ESTIMATE_MHZ: u16 = 5;
+        let lasting = |head: CommandHead| CommandHead {
+            fence: Fence { seq: 0, ..head.fence },
+            accept_us: 0,
+            estimate_mhz: 0,
+            ..head
+        };
+        let roll = |it: Counted| if it.roll == Counted::UNHELD { it } else { Counted { up_to: 0, ..it } };
+        lasting(self.head) == lasting(earlier.head)
+            && self.head.estimate_mhz.abs_diff(earlier.head.estimate_mhz) <= SAME_ESTIMATE_MHZ
+            && self.limits == earlier.limits
+            && self.anchors().map(|it| it.clock).eq(earlier.anchors().map(|it| it.clock))
+            && self.counted.len() == earlier.counted.len()
+            && self.counted().all(|it| earlier.counted().any(|other| roll(it) == roll(other)))
+    }
+
     #[inline]
     pub fn addresses(&self, region: RegionId, feeder: FeederId) -> bool {
         self.head.region == region && (self.head.first_feeder..=self.head.last_feeder).contains(&feeder)

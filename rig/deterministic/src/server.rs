@@ -15,7 +15,7 @@ use nordlicht_core::folder::{FolderDuty, FolderSeen};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
-use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay, Teller};
+use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay, Teller, lend};
 use nordlicht_store::Block;
 use nordlicht_wire::SigningKey;
 use rand::Rng;
@@ -196,7 +196,8 @@ impl Server {
                 Machine::Coordinator(coordinator) => coordinator.on_message(now, from, *message, out),
                 Machine::Relay(parts) => {
                     let (relay, _, dispatch, ..) = &mut **parts;
-                    relay.on_message(now, from, *message, || dispatch, out);
+                    relay.on_message(now, from, *message, || &mut *dispatch, out);
+                    relay.borrowers.drain(..).for_each(|it| lend(it, dispatch.lists(now), out));
                 }
             },
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
@@ -308,9 +309,7 @@ impl Server {
                     let heard = std::mem::take(&mut teller.heard);
                     reception.on_heard(now, time, heard, |to, frame| replies.reply(to, frame));
                     reception.tick(now, out);
-                    if let Some((region, deliveries)) = reception.relist(now) {
-                        dispatch.set_deliveries(region, deliveries);
-                    }
+                    dispatch.update(reception.updates(now));
                 }
                 while let Some(batch) = dispatch.next_batch(now) {
                     batch

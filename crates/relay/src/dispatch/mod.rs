@@ -6,22 +6,24 @@
 
 mod audience;
 mod queue;
+mod thrift;
 mod throttle;
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::{Listener, Purpose};
 use nordlicht_core::message::member::Report;
-use nordlicht_wire::{Command, CommandHead, FULL_ACTIVATION, MAX_HOLD_MS, RegionId};
+use nordlicht_wire::{Command, CommandHead, FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
 use self::audience::Audience;
-pub use self::queue::Group;
-use self::queue::{Due, Queue};
+pub use self::audience::List;
+use self::queue::{Due, Group, Queue};
+use self::thrift::Said;
+pub use self::thrift::Thrift;
 use self::throttle::{News, Throttle};
 use crate::slowest::Slowest;
 
@@ -44,6 +46,18 @@ fn due(now: Mono, news: News, group: Group, is_second_copy: bool) -> Due {
     }
     .map(Duration::from_millis);
     Due { by: now + patience + group.slack(), spread, news }
+}
+
+/// What a reception has learnt of its listeners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Update {
+    /// It is new, or is to be served otherwise.
+    Listed(RegionId, Listener, Thrift),
+    Gone(RegionId, FeederId, SocketAddr),
+    /// It may lack a command, so it gets the next whatever its [`Thrift`].
+    Greeted(RegionId, FeederId, SocketAddr),
+    /// Whether devices miss this other relay's answers. No copy is saved on its account while they do.
+    Doubted(u16, bool),
 }
 
 struct Job {
@@ -73,7 +87,7 @@ fn covers(head: &CommandHead, other: &CommandHead) -> bool {
 pub struct Batch {
     pub signed: Bytes,
     head: CommandHead,
-    deliveries: Arc<[Listener]>,
+    deliveries: List,
     range: Range<usize>,
 }
 
@@ -88,6 +102,7 @@ impl Batch {
 #[derive(Default)]
 struct Region {
     audience: Audience,
+    said: Said,
     last: CommandHead,
     news: News,
     /// When the last change came, and its size with what then counted of those before it.
@@ -118,11 +133,12 @@ impl Region {
     }
 }
 
-/// Give it lists and commands as they come. Any number of threads may take batches, in turn.
+/// Give it updates and commands as they come. Any number of threads may take batches, in turn.
 #[derive(Default)]
 pub struct Dispatch {
     boot: u64,
     regions: Vec<Region>,
+    doubted: Vec<u16>,
     jobs: Vec<Job>,
     /// Those that ran out of time, until the next command takes over whoever they did not reach.
     expired: Vec<Job>,
@@ -140,19 +156,30 @@ impl Dispatch {
         Self { boot, ..Self::default() }
     }
 
-    /// Takes a list from [`crate::Reception::relist`]. Commands under way keep to the one with which they started.
-    pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Listener]>) {
-        self.audience(region).set_own(deliveries);
+    /// Takes what [`crate::Reception::updates`] gives. Commands under way keep to the lists with which they started.
+    pub fn update(&mut self, updates: impl IntoIterator<Item = Update>) {
+        for update in updates {
+            match update {
+                Update::Listed(region, listener, thrift) => self.audience(region).list(listener, thrift),
+                Update::Gone(region, feeder, address) => self.audience(region).remove(feeder, address),
+                Update::Greeted(region, feeder, address) => {
+                    self.audience(region).on_greeting(feeder, address)
+                }
+                Update::Doubted(partner, true) => self.doubted.push(partner),
+                Update::Doubted(partner, false) => self.doubted.retain(|it| *it != partner),
+            }
+        }
     }
 
-    /// Everyone whom this relay serves, borrowed or not.
-    pub fn deliveries(&mut self, now: Mono) -> impl Iterator<Item = (RegionId, Arc<[Listener]>)> {
-        (0..=RegionId::MAX).zip(self.regions.iter_mut().map(move |region| region.audience.all(now)))
+    /// Everyone whom this relay serves, borrowed or not. A region may have many lists, each more urgent than the next.
+    pub fn lists(&mut self, now: Mono) -> Vec<(RegionId, List)> {
+        let regions = (0..=RegionId::MAX).zip(&mut self.regions);
+        regions.flat_map(|(id, region)| region.audience.lists(now).map(move |(_, list)| (id, list))).collect()
     }
 
-    /// Serves another relay's listeners too, until they have had time to greet this one.
-    pub fn borrow(&mut self, now: Mono, region: RegionId, listeners: &[Listener]) {
-        self.audience(region).borrow(now, listeners);
+    /// Serves these too, until they have had time to greet this relay.
+    pub fn borrow(&mut self, now: Mono, region: RegionId, listeners: impl IntoIterator<Item = Listener>) {
+        self.audience(region).borrow(now, listeners.into_iter());
     }
 
     /// Takes a controller's command, and its word on which relays are `absent`. It replaces older ones for the same
@@ -177,11 +204,24 @@ impl Dispatch {
             region.news = region.weigh(now, &job.head, purpose, absent.len());
         }
         (region.last, region.first_copies) = (job.head, 0);
-        let news = region.news;
+        let (news, worth) = (region.news, region.said.weigh(now, &job.signed, purpose, absent));
+        let is_spared = |group: Group| {
+            group.thrift.does_without(worth, group.is_second)
+                && group.is_shared(absent)
+                && group.is_shared(&self.doubted)
+        };
         for queue in &mut job.queues {
             let is_second_copy = queue.group.is_second && queue.group.is_shared(absent);
             region.first_copies += if is_second_copy { 0 } else { queue.len() };
-            queue.owe_all(due(now, news, queue.group, is_second_copy));
+            if !is_spared(queue.group) {
+                queue.owe_all(due(now, news, queue.group, is_second_copy));
+            }
+        }
+        let greeted = region.audience.take_greeted(head.first_feeder..=head.last_feeder, is_spared);
+        if !greeted.is_empty() {
+            let mut queue = Queue::new(Group::GREETED, greeted.into());
+            queue.owe_all(due(now, News::Renewal, queue.group, false));
+            job.queues.push(queue);
         }
         self.throttle.first_copies = self.regions.iter().map(|region| region.first_copies).sum();
         job.queues.retain(|queue| queue.due().is_some());
@@ -234,6 +274,8 @@ impl Dispatch {
         let hops =
             [("loop_command_seconds", self.slowest_arrival), ("loop_fan_out_seconds", self.slowest_fan_out)];
         report.gauges.extend(hops.into_iter().filter_map(|(name, it)| Some((name.into(), it.seconds(now)?))));
+        let listeners: usize = self.regions.iter().map(|region| region.audience.own).sum();
+        report.gauges.insert("relay_listeners".into(), listeners as f64);
         report.counters.extend([
             ("relay_commands_sent".into(), self.finished),
             ("relay_commands_replaced".into(), self.replaced),
@@ -265,7 +307,7 @@ impl Dispatch {
         self.slowest_arrival.note(now, now.since(issued));
         let region = self.regions.get_mut(usize::from(head.region))?;
         let superseded = self.jobs.iter().any(|job| covers(&job.head, &head) && job.head.fence >= head.fence);
-        let queues = Vec::from_iter(Queue::of_each(&region.audience.all(now)));
+        let queues = Vec::from_iter(region.audience.lists(now).map(|(group, list)| Queue::new(group, list)));
         let is_live =
             head.fence.epoch >= region.last.fence.epoch && !superseded && now < expires && !queues.is_empty();
         is_live.then_some(Job { head, signed, arrived: now, expires, queues })

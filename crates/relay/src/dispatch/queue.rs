@@ -9,27 +9,34 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Listener;
 use smallvec::SmallVec;
 
+use super::audience::List;
+use super::thrift::Thrift;
 use super::throttle::News;
 use crate::subscriptions::SLOWEST;
 
 /// Round trips that differ by less than this may share a group.
 const BAND_MS: u8 = 8;
 
-/// What listeners have in common if they are owed the same copies by the same time. Lists are sorted by it.
+/// What listeners have in common if they are owed the same copies by the same time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Group {
     round_trip_ms: Reverse<u8>,
     pub is_second: bool,
     partner: Option<u16>,
+    pub thrift: Thrift,
 }
 
 impl Group {
-    pub fn of(listener: &Listener) -> Self {
+    /// Those who would go without a command, had they not greeted. No listener is of this group otherwise.
+    pub const GREETED: Self =
+        Self { round_trip_ms: Reverse(SLOWEST), is_second: false, partner: None, thrift: Thrift::None };
+
+    pub fn of(listener: &Listener, thrift: Thrift) -> Self {
         let round_trip_ms = Reverse(listener.round_trip_ms.min(SLOWEST) / BAND_MS * BAND_MS);
-        Self { round_trip_ms, is_second: !listener.is_first, partner: listener.partner }
+        Self { round_trip_ms, is_second: !listener.is_first, partner: listener.partner, thrift }
     }
 
-    /// Whether another relay serves them too.
+    /// Whether another relay serves them too, and is not one of these.
     pub fn is_shared(self, absent: &[u16]) -> bool {
         self.partner.is_some_and(|partner| !absent.contains(&partner))
     }
@@ -52,25 +59,16 @@ pub struct Due {
 /// One group's listeners, served in a circle. So the next is always the one that has waited longest.
 pub struct Queue {
     pub group: Group,
-    list: Arc<[Listener]>,
-    members: Range<usize>,
-    /// Counted from the first member.
+    members: List,
     next: usize,
     /// Runs of those that are owed a copy, from `next` on. They have no member twice.
     owed: SmallVec<[(Due, usize); 4]>,
 }
 
 impl Queue {
-    /// One for each group of a sorted list. Nobody is owed anything yet.
-    pub fn of_each(list: &Arc<[Listener]>) -> impl Iterator<Item = Self> {
-        let mut start = 0;
-        std::iter::from_fn(move || {
-            let group = Group::of(list.get(start)?);
-            let members = start..start + list[start..].partition_point(|it| Group::of(it) == group);
-            assert!(!members.is_empty(), "a list is sorted by group");
-            start = members.end;
-            Some(Self { group, list: Arc::clone(list), members, next: 0, owed: SmallVec::new() })
-        })
+    /// It takes at least one. Nobody is owed anything yet.
+    pub fn new(group: Group, members: List) -> Self {
+        Self { group, members, next: 0, owed: SmallVec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -111,13 +109,13 @@ impl Queue {
     }
 
     /// The next few that are owed a copy, as a place in the list.
-    pub fn take(&mut self, most: usize) -> (Arc<[Listener]>, Range<usize>) {
+    pub fn take(&mut self, most: usize) -> (List, Range<usize>) {
         let count = most.min(self.owed[0].1).min(self.len() - self.next);
-        let start = self.members.start + self.next;
+        let start = self.next;
         self.next = (self.next + count) % self.len();
         let (due, copies) = &mut self.owed[0];
         (due.by, *copies) = (due.by + due.spread * count as u32 / self.members.len() as u32, *copies - count);
         self.owed.retain(|(_, copies)| *copies > 0);
-        (Arc::clone(&self.list), start..start + count)
+        (Arc::clone(&self.members), start..start + count)
     }
 }

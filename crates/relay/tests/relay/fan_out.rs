@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_relay::Group;
+use nordlicht_wire::{Counted, Limit};
 
 use super::*;
 
@@ -31,9 +31,7 @@ fn play(regions: u16, each: u16, alone_from_ms: u64, changes: &[Change]) -> Vec<
             partner: Some(PARTNER),
             ..listener(port, 2 * way_down_ms(port) as u8)
         };
-        let mut all = Vec::from_iter((region * each..(region + 1) * each).map(shared));
-        all.sort_by_key(Group::of);
-        dispatch.set_deliveries(region, all.into());
+        serve(&mut dispatch, region, (region * each..(region + 1) * each).map(shared));
     }
     let mut sent = vec![Vec::new(); usize::from(regions * each)];
     for us in (0..(changes.last().unwrap().0 + 200) * 1000).step_by(100) {
@@ -140,7 +138,7 @@ fn a_step_in_a_swing_waits_only_for_those_that_would_be_later_still() {
 fn every_part_of_a_split_step_goes_at_a_steps_pace() {
     let mut dispatch = Dispatch::new(BOOT);
     let all = (0..40_000).map(|port| Listener { feeder: 1 + port / 20_000 * 2, ..listener(port, 10) });
-    dispatch.set_deliveries(0, all.collect());
+    serve(&mut dispatch, 0, all);
     for feeder in [1, 3] {
         let whole = Command::parse(&activating(500, 0, Fence { epoch: Epoch(1), seq: feeder.into() }, at(0)))
             .unwrap()
@@ -177,7 +175,7 @@ fn a_large_relay_calls_more_threads_while_it_is_behind_the_pace_of_a_step_or_a_r
         .flat_map(|it| [(it, Purpose::Change), (it, Purpose::Renewal { turn: true })])
     {
         let mut dispatch = Dispatch::new(BOOT);
-        dispatch.set_deliveries(0, (0..listeners / 2).map(|port| listener(port, 10)).collect());
+        serve(&mut dispatch, 0, (0..listeners / 2).map(|port| listener(port, 10)));
         dispatch.push(at(0), command(0, 1, 1, at(0)), purpose, &[]);
         dispatch.next_batch(at(0)).unwrap();
         assert_eq!(dispatch.needs_more_than(at(0), 1), listeners > 12_000);
@@ -210,18 +208,16 @@ impl Served {
         self.reception.on_found(now, TIME, (device, Some(Seat { feeder: 0, index: device })), |_, _| ());
     }
 
-    /// The ports that get the next renewal before a later one of another region leaves, and those that get it after.
+    /// The ports that get the next renewal, which says something new, before a later one of another region leaves, and those that get it after.
     fn renew(&mut self, absent: &[u16]) -> [BTreeSet<u16>; 2] {
         self.ms += 630;
         let (now, later) = (at(self.ms), at(self.ms + 60));
-        if let Some((region, all)) = self.reception.relist(now) {
-            self.dispatch.set_deliveries(region, all);
-        }
-        self.dispatch.set_deliveries(1, [listener(u16::MAX, 100)].into());
+        self.dispatch.update(self.reception.updates(now));
+        serve(&mut self.dispatch, 1, [listener(u16::MAX, 100)]);
         for (region, now) in [(0, now), (1, later)] {
             self.dispatch.push(
                 now,
-                command(region, 1, self.ms, now),
+                activating((self.ms % 997) as i16, region, Fence { epoch: Epoch(1), seq: self.ms }, now),
                 Purpose::Renewal { turn: true },
                 absent,
             );
@@ -239,7 +235,7 @@ impl Served {
 }
 
 #[test]
-fn each_renewal_reaches_a_direct_device_from_one_relay_and_in_spare_time_from_the_other() {
+fn a_renewal_with_news_reaches_a_direct_device_from_one_relay_and_in_spare_time_from_the_other() {
     let [[a, b], [c, d]] = [0, 1].map(|index| Served::new(index).renew(&[]));
     assert!(a == d && b == c && a.is_disjoint(&b) && [a.len(), b.len()] == [20; 2]);
 }
@@ -287,4 +283,107 @@ fn a_new_relay_is_left_no_device_that_has_not_heard_of_it() {
         relay.ms += 2000;
         assert_eq!(relay.renew(&[])[0].len(), left);
     }
+}
+
+/// What a renewal says.
+#[derive(Clone, Default)]
+struct Words {
+    head: CommandHead,
+    clocks: Vec<u64>,
+    limits: Vec<Limit>,
+    counted: Vec<Counted>,
+    absent: Vec<u16>,
+}
+
+impl Served {
+    /// The ports that get a renewal which comes so long after the last.
+    fn say(&mut self, after_ms: u64, words: &Words) -> BTreeSet<u16> {
+        self.ms += after_ms;
+        let (issued, fence) = (at(self.ms), Fence { seq: self.ms, ..words.head.fence });
+        let head = CommandHead { fence, accept_us: 200_000 + self.ms as u32, ..words.head };
+        let anchors = Vec::from_iter(words.clocks.iter().map(|&clock| Anchor { clock, issued, slack_us: 0 }));
+        let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
+        let signed = Command::sign(&head, &anchors, &words.limits, &words.counted, &key, buffer);
+        self.dispatch.update(self.reception.updates(issued));
+        self.dispatch.push(
+            issued,
+            Bytes::copy_from_slice(signed),
+            Purpose::Renewal { turn: true },
+            &words.absent,
+        );
+        let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(issued)));
+        batches.iter().flat_map(|batch| batch.addresses()).map(|to| to.port()).collect()
+    }
+
+    /// How many get each of some renewals that say the same.
+    fn repeat<const COUNT: usize>(&mut self, words: &Words) -> [usize; COUNT] {
+        [(); COUNT].map(|()| self.say(315, words).len())
+    }
+}
+
+#[test]
+fn a_good_link_gets_every_second_repeat_from_one_relay_unless_one_is_late_or_the_partner_absent() {
+    let (mut relay, words) = (Served::new(0), Words::default());
+    assert_eq!(relay.repeat(&words), [40, 0, 20, 0, 20]);
+    assert_eq!(relay.say(400, &words).len(), 20);
+    assert_eq!(relay.repeat(&Words { absent: vec![PARTNER], ..Words::default() }), [40; 3]);
+}
+
+#[test]
+fn both_relays_send_all_devices_whatever_is_new_but_for_a_count_of_tickets() {
+    let (limit, counted) = (Limit { feeder: 0, low: 0, high: 500 }, Counted { roll: 5, up_to: 9 });
+    let (limits, counted) = (vec![limit], vec![counted, Counted::unheld(3)]);
+    let usual = Words { clocks: vec![BOOT, 8], limits, counted, ..Words::default() };
+    let changes: [(fn(&mut Words), _); _] = [
+        (|it| it.limits[0].high = 499, 40),
+        (|it| it.limits.clear(), 40),
+        (|it| it.head.response = 1, 40),
+        (|it| it.head.boost = 1, 40),
+        (|it| it.head.quota = 1, 40),
+        (|it| it.head.switched = 1, 40),
+        (|it| it.head.fence.epoch = Epoch(1), 40),
+        (|it| it.head.estimate_mhz = 6, 40),
+        (|it| it.clocks[1] = 9, 40),
+        (|it| it.counted[0].roll = 6, 40),
+        (|it| it.counted[1] = Counted::unheld(4), 40),
+        (|it| it.counted[0].up_to = 10, 0),
+        (|it| it.head.estimate_mhz = 5, 0),
+    ];
+    for (place, (change, copies)) in changes.into_iter().enumerate() {
+        let (mut relay, mut changed) = (Served::new(0), usual.clone());
+        change(&mut changed);
+        assert_eq!([&usual, &changed].map(|words| relay.say(315, words).len()), [40, copies], "{place}");
+    }
+}
+
+#[test]
+fn a_hello_buys_the_next_renewal_and_a_device_that_greets_out_of_turn_gets_each_from_its_first_relay() {
+    let (mut relay, words) = (Served::new(0), Words::default());
+    relay.repeat::<1>(&words);
+    let mut greet_and_listen = || {
+        // This is the first relay of device 3, and the second of device 4.
+        [3, 4]
+            .into_iter()
+            .for_each(|port| relay.greet(port, Hello { device: port.into(), ..Hello::default() }));
+        let sent = [(); 8].map(|()| relay.say(315, &words));
+        [3, 4].map(|port| sent.each_ref().map(|ports| u8::from(ports.contains(&port))))
+    };
+    let bought = [1, 0, 0, 0, 0, 0, 0, 0];
+    assert_eq!(greet_and_listen(), [[1, 1, 0, 1, 0, 1, 0, 1], bought]);
+    assert_eq!(greet_and_listen(), [[1; 8], bought]);
+}
+
+#[test]
+fn no_copy_is_saved_on_any_feeder_while_the_devices_of_one_miss_the_partner() {
+    let (mut relay, words) = (Served::new(0), Words::default());
+    place_regions(&mut relay.reception, 2, [0, 1], &[6000, 10]);
+    assert_eq!(relay.repeat(&words), [40, 0]);
+    for index in 0..4 {
+        let (now, device) = (at(relay.ms), 6000 + index);
+        let hello = Hello { device, boot: 1, missed: [false, true], ..Hello::default() }
+            .seal(&KEY.device_key(device));
+        relay.reception.on_datagram(now, TIME, (address(999), Duration::ZERO, &hello), |_| ());
+        relay.reception.on_found(now, TIME, (device, Some(Seat { feeder: 1, index })), |_, _| ());
+    }
+    assert_eq!(relay.repeat(&words), [40; 2]);
 }

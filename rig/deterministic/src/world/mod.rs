@@ -10,7 +10,7 @@ mod story;
 mod timeliness;
 mod totals;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_api::reply::Aggregate;
@@ -26,7 +26,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use staleness::{first_unmarked_backlog, longest_unshown, newest_windows, stale_times};
 pub use story::{StoryAnswers, StoryTally, answers_after, play_story};
-use timeliness::Owed;
+use timeliness::Debts;
 use totals::{Told, shown};
 
 use crate::constants::{COMMAND_SEED, REGIONS, WALL_AT_START_US};
@@ -61,7 +61,7 @@ pub struct World {
     pub founding: Arc<Founding>,
     pub log: Log,
     pub oracle: Oracle,
-    pub owed: VecDeque<Owed>,
+    pub debts: Debts,
     pub told: Told,
     /// The feeders that some aggregator has found short of a copy at every look since the faults ended.
     pub short: BTreeSet<FeederId>,
@@ -120,7 +120,7 @@ impl World {
             verified: BTreeSet::new(),
             oracle,
             substations: BTreeMap::new(),
-            owed: VecDeque::new(),
+            debts: Debts::default(),
             told: Told::default(),
             short: BTreeSet::new(),
             cuts: BTreeMap::new(),
@@ -294,9 +294,9 @@ impl World {
                 report.version = [u16::MAX; 3];
             }
             if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
-                let head = Command::parse(signed).expect("a command").head;
-                self.oracle.on_issued(now, &head, &self.plan);
-                self.owed.extend(Owed::of(now, &head, &self.plan));
+                let command = Command::parse(signed).expect("a command");
+                self.oracle.on_issued(now, &command.head, &self.plan);
+                self.debts.on_issued(now, &command, &self.plan);
             }
             if let Message::Control(ControlMessage::Loads { loads, .. }) = &message
                 && self.network.now < self.plan.healed

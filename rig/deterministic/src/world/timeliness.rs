@@ -1,11 +1,14 @@
 //! What one fault alone may cost control: one takeover, within 500 ms, a return home that costs no command, and
 //! nothing else.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use nordlicht_core::{NodeId, Role};
-use nordlicht_wire::{CommandHead, Fence, RegionId};
+use nordlicht_wire::{Command, CommandHead, Fence, Limit, RegionId};
 
 use super::World;
 use crate::constants::REGIONS;
+use crate::fleet::Home;
 use crate::party::End;
 use crate::plan::Plan;
 use crate::{MS, Micros};
@@ -18,16 +21,42 @@ const BEARABLE_DELAY: Micros = 40 * MS;
 const WAY_DOWN: Micros = 50 * MS;
 
 /// A command that every device of its region should soon have.
-pub struct Owed {
+struct Owed {
     issued: Micros,
     region: RegionId,
     fence: Fence,
+    /// If it orders just what the one before did: that one, and the first which ordered so.
+    repeats: Option<[Fence; 2]>,
 }
 
-impl Owed {
-    pub fn of(issued: Micros, head: &CommandHead, plan: &Plan) -> Option<Self> {
-        (issued >= plan.lone? + TAKEOVER).then_some(Self { issued, region: head.region, fence: head.fence })
+/// The commands that are yet to be looked for in the devices.
+#[derive(Default)]
+pub struct Debts {
+    owed: VecDeque<Owed>,
+    /// What each region was last ordered, and the last and the first command that said so.
+    orders: BTreeMap<RegionId, (Order, [Fence; 2])>,
+}
+
+type Order = (CommandHead, Vec<Limit>);
+
+impl Debts {
+    pub fn on_issued(&mut self, issued: Micros, command: &Command, plan: &Plan) {
+        let CommandHead { region, fence, .. } = command.head;
+        let head =
+            CommandHead { fence: Fence { seq: 0, ..fence }, accept_us: 0, estimate_mhz: 0, ..command.head };
+        let order = (head, Vec::from_iter(command.limits()));
+        let repeats = self.orders.get(&region).filter(|(last, _)| *last == order).map(|(_, fences)| *fences);
+        // Each relay is sent the same command.
+        if repeats.is_none_or(|[last, _]| last != fence) {
+            self.orders.insert(region, (order, [fence, repeats.map_or(fence, |[_, first]| first)]));
+            let is_owed = plan.lone.is_some_and(|struck| issued >= struck + TAKEOVER);
+            self.owed.extend(is_owed.then_some(Owed { issued, region, fence, repeats }));
+        }
     }
+}
+
+fn is_direct(home: &Home) -> bool {
+    home.device.as_ref().and_then(|it| it.attachment()).is_some_and(|(_, path)| !path.bundled)
 }
 
 impl World {
@@ -60,15 +89,31 @@ impl World {
                 self.oracle.require(may_serve, now, || format!("{holder} has kept region {region}"));
             }
         }
-        while let Some(Owed { region, fence, .. }) =
-            self.owed.pop_front_if(|owed| owed.issued + WAY_DOWN + BEARABLE_DELAY <= now)
+        while let Some(Owed { region, fence, repeats, .. }) =
+            self.debts.owed.pop_front_if(|owed| owed.issued + WAY_DOWN + BEARABLE_DELAY <= now)
         {
+            // A direct device gets every second repeat, from one relay. If that one is mute, it asks before its hold ends.
+            let least = |home: &Home| match repeats.filter(|_| is_direct(home)) {
+                Some([last, first]) => {
+                    if self.hears_all_relays(home) {
+                        last
+                    } else {
+                        first
+                    }
+                }
+                None => fence,
+            };
             let mut homes = self.homes.iter().filter(|home| home.feeder % REGIONS == region);
-            let late = homes.find(|home| home.order(now).is_none_or(|order| order.fence < fence));
+            let late = homes.find(|home| home.order(now).is_none_or(|order| order.fence < least(home)));
             self.oracle.require(late.is_none(), now, || {
                 format!("device {:?} still lacks {fence:?}", late.map(|home| home.id))
             });
         }
+    }
+
+    fn hears_all_relays(&self, home: &Home) -> bool {
+        let mut relays = self.plan.nodes.iter().filter(|node| node.role == Role::Relay);
+        relays.all(|relay| self.network.cut(End::Node(*relay), End::Device(home.feeder, home.id)) == Some(0))
     }
 
     /// Whether it runs, and its loop through some relay is short enough.

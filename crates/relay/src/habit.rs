@@ -1,0 +1,62 @@
+//! Whether a direct device greets hardly more often than its tickets ask.
+//!
+//! One that gets only every second renewal greets whenever its link loses one. So this is how a relay knows a lossy link,
+//! and it bounds what the saving can add to any device's greetings.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+
+/// A device that lacks an answer or a command greets several times, and that counts once.
+const ONE_OCCASION: Duration = Duration::from_secs(2);
+/// Of so many greetings, one may be out of turn.
+const OUT_OF_TURN_ONE_IN: u32 = 16;
+
+#[derive(Clone, Copy, Default)]
+pub struct Habit {
+    next_occasion: Mono,
+    /// When it would have had all its greetings, had it kept to the pace that is allowed.
+    due: Mono,
+    pub is_regular: bool,
+}
+
+impl Habit {
+    /// A device greets three times in a ticket's life.
+    pub fn on_welcome(&mut self, now: Mono, life_s: u8) {
+        if now >= self.next_occasion {
+            let routine = Duration::from_secs(life_s.into()) / 3;
+            let gap = routine - routine / OUT_OF_TURN_ONE_IN;
+            (self.next_occasion, self.due) =
+                (now + ONE_OCCASION, (self.due.max(now) + gap).min(now + 3 * gap));
+            self.is_regular = self.due <= now + 2 * gap;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In ten hours: the greetings out of turn of a device that would need one after so long as a regular one, and the
+    /// seconds for which it is regular.
+    fn play(lasts_s: u64) -> (u64, u64) {
+        let (mut habit, mut out_of_turn, mut regular_s) = (Habit::default(), 0, 0);
+        for second in 0..36_000 {
+            regular_s += u64::from(habit.is_regular);
+            let has_lost = habit.is_regular && regular_s % lasts_s == 0;
+            out_of_turn += u64::from(has_lost);
+            if has_lost || second % 20 == 7 || second == 0 {
+                [0, 200_000].into_iter().for_each(|us| habit.on_welcome(Mono(second * 1_000_000 + us), 60));
+            }
+        }
+        (out_of_turn, regular_s)
+    }
+
+    #[test]
+    fn a_good_link_stays_regular_and_no_link_adds_a_tenth_to_its_greetings() {
+        assert_eq!(play(601).1, 35_999);
+        for lasts_s in [3, 13, 61, 201] {
+            assert!(play(lasts_s).0 < 1800 / 10, "{lasts_s}: {:?}", play(lasts_s));
+        }
+    }
+}
