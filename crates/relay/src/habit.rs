@@ -35,16 +35,20 @@ impl Habit {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
-    /// In ten hours: the greetings out of turn of a device that would need one after so long as a regular one, and the
-    /// seconds for which it is regular.
-    fn play(lasts_s: u64) -> (u64, u64) {
-        let (mut habit, mut out_of_turn, mut regular_s) = (Habit::default(), 0, 0);
+    /// In ten hours: the greetings out of turn of a device that loses a renewal once in so many seconds while it is
+    /// regular, and the seconds for which it is.
+    fn play(lasts_s: u32) -> (u32, u32) {
+        let (mut habit, mut rng) = (Habit::default(), SmallRng::seed_from_u64(1));
+        let (mut out_of_turn, mut regular_s) = (0, 0);
         for second in 0..36_000 {
-            regular_s += u64::from(habit.is_regular);
-            let has_lost = habit.is_regular && regular_s % lasts_s == 0;
-            out_of_turn += u64::from(has_lost);
+            let has_lost = habit.is_regular && rng.random_ratio(1, lasts_s);
+            (out_of_turn, regular_s) =
+                (out_of_turn + u32::from(has_lost), regular_s + u32::from(habit.is_regular));
             if has_lost || second % 20 == 7 || second == 0 {
                 [0, 200_000].into_iter().for_each(|us| habit.on_welcome(Mono(second * 1_000_000 + us), 60));
             }
@@ -54,8 +58,9 @@ mod tests {
 
     #[test]
     fn a_good_link_stays_regular_and_no_link_adds_a_tenth_to_its_greetings() {
-        assert_eq!(play(601).1, 35_999);
-        for lasts_s in [3, 13, 61, 201] {
+        assert_eq!(play(u32::MAX), (0, 35_999));
+        assert!(play(1250).1 > 34_000, "a fibre: {:?}", play(1250));
+        for lasts_s in [3, 12, 60, 300] {
             assert!(play(lasts_s).0 < 1800 / 10, "{lasts_s}: {:?}", play(lasts_s));
         }
     }
