@@ -1,11 +1,11 @@
 //! Seats' last hellos in a fixed form. Each is kept by two relays and read by a gateway, so with a large fleet they are
 //! most of a relay's memory, and encoding them field by field was much of its time.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use nordlicht_wire::{Claim, Class, Meter, Wait};
 use serde::{Deserialize, Serialize};
 
-use super::census::{Entry, Word};
+use super::census::{Cover, Entry, Excerpt, Place, Word};
 
 /// Ten numbers of 32 bits. The last has the claim's delay, and then the small fields.
 #[derive(Clone, Copy, Default)]
@@ -70,8 +70,8 @@ impl PackedEntry {
 /// A packed entry, its life and its age, each number with its low byte first.
 const WORD: usize = size_of::<PackedEntry>() + 8;
 
-/// A list of [`Word`]s, as it travels.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A list of [`Word`]s.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Words(Bytes);
 
 impl Words {
@@ -97,6 +97,66 @@ impl FromIterator<Word> for Words {
         let mut all = Vec::with_capacity(words.size_hint().1.unwrap_or(0));
         words.for_each(|word| all.push(write(&word)));
         Self(all.into_flattened().into())
+    }
+}
+
+/// [`Excerpt`]s, end to end. An answer has one for each of a thousand feeders, and most of them have no words.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Excerpts(Bytes);
+
+impl Excerpts {
+    /// It ends early at one that is cut short.
+    pub fn iter(&self) -> impl Iterator<Item = Excerpt> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (feeder, asker) = (rest.try_get_u16_le().ok()?, rest.try_get_u32_le().ok()?);
+            let until =
+                Place { register: rest.try_get_u32_le().ok()?, position: rest.try_get_u64_le().ok()? };
+            let (is_copied, covers) = (rest.try_get_u8().ok()? != 0, rest.try_get_u8().ok()?.checked_sub(1));
+            let mut cover = |_| {
+                let (roll, feeders) = (rest.try_get_u32_le().ok()?, rest.try_get_u16_le().ok()?);
+                Some(Cover {
+                    roll,
+                    feeders,
+                    up_to: rest.try_get_u32_le().ok()?,
+                    life_ms: rest.try_get_u32_le().ok()?,
+                })
+            };
+            let covers = match covers {
+                Some(count) => Some((0..count).map(&mut cover).collect::<Option<_>>()?),
+                None => None,
+            };
+            let len = rest.try_get_u32_le().ok()? as usize;
+            let words = Words(self.0.slice_ref(rest.split_off(..len)?));
+            Some(Excerpt { feeder, asker, words, until, covers, is_copied })
+        })
+    }
+}
+
+impl FromIterator<Excerpt> for Excerpts {
+    #[inline]
+    fn from_iter<I: IntoIterator<Item = Excerpt>>(excerpts: I) -> Self {
+        let excerpts = excerpts.into_iter();
+        let mut bytes = Vec::with_capacity(256 * excerpts.size_hint().0);
+        for Excerpt { feeder, asker, words, until, covers, is_copied } in excerpts {
+            bytes.put_u16_le(feeder);
+            bytes.put_u32_le(asker);
+            bytes.put_u32_le(until.register);
+            bytes.put_u64_le(until.position);
+            bytes.put_u8(is_copied.into());
+            bytes.put_u8(
+                covers.as_ref().map_or(0, |it| u8::try_from(it.len() + 1).expect("a register keeps fewer")),
+            );
+            for cover in covers.iter().flatten() {
+                bytes.put_u32_le(cover.roll);
+                bytes.put_u16_le(cover.feeders);
+                bytes.put_u32_le(cover.up_to);
+                bytes.put_u32_le(cover.life_ms);
+            }
+            bytes.put_u32_le(words.0.len() as u32);
+            bytes.extend_from_slice(&words.0);
+        }
+        Self(bytes.into())
     }
 }
 
@@ -129,7 +189,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_field_of_a_word_arrives() {
+    fn every_field_of_an_excerpt_arrives() {
         let word = |turn: u32| {
             let (bit, pick) = (|place: u32| turn >> place & 1 != 0, |place: u32| turn as usize >> place & 3);
             let [seat, device, boot, counter, up_w, down_w, up_wh, down_wh, life_ms, age_ms] =
@@ -158,7 +218,20 @@ mod tests {
             };
             Word { entry, age_ms, former_claim: (!bit(6) && bit(12)).then_some(claim) }
         };
-        let sent = postcard::to_stdvec(&Words::from_iter((0..1 << 13).map(word))).unwrap();
-        assert!(postcard::from_bytes::<Words>(&sent).unwrap().iter().eq((0..1 << 13).map(word)));
+        let cover = Cover { roll: 1 << 31, feeders: 1 << 15, up_to: 3, life_ms: 4 };
+        let parts = [(0..1 << 13, Some(vec![cover; 3])), (0..0, Some(Vec::new())), (5..7, None)];
+        let excerpts = parts.map(|(turns, covers)| Excerpt {
+            feeder: turns.end as u16,
+            asker: u32::MAX,
+            until: Place { register: 9, position: u64::MAX },
+            is_copied: turns.is_empty(),
+            words: turns.map(word).collect(),
+            covers: covers.map(Into::into),
+        });
+        let sent = postcard::to_stdvec(&Excerpts::from_iter(excerpts.clone())).unwrap();
+        let arrived: Excerpts = postcard::from_bytes(&sent).unwrap();
+        assert!(arrived.iter().eq(excerpts.clone()));
+        assert!(excerpts[0].words.iter().eq((0..1 << 13).map(word)));
+        assert_eq!(Excerpts(arrived.0.slice(..arrived.0.len() - 1)).iter().count(), 2);
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::message::census::{Ask, CensusMessage, Excerpt};
+use nordlicht_core::message::census::{Ask, CensusMessage};
+use nordlicht_core::message::words::Excerpts;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_runtime::prefetch_all;
 
@@ -39,10 +40,11 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_excerpts(&mut self, now: Mono, relay: u16, asked: Mono, excerpts: &[Excerpt]) {
+    pub(super) fn on_excerpts(&mut self, now: Mono, relay: u16, asked: Mono, excerpts: &Excerpts) {
         // A time that is yet to come is that of an earlier boot.
         let Some((_, roster)) = self.view.as_ref().filter(|_| asked <= now) else { return };
         self.live.requests.on_answered(asked, relay);
+        let excerpts = Vec::from_iter(excerpts.iter());
         for (place, excerpt) in excerpts.iter().enumerate() {
             // Neither a feeder nor its seats are in a cache.
             if let Some(later) = excerpts.get(place + 2) {

@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use nordlicht_core::message::census::{Ask, CensusMessage, Covers, Entry, Excerpt, Oversized};
+use nordlicht_core::message::census::{Ask, CensusMessage, Covers, Entry, Oversized};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::message::packed::Packed;
+use nordlicht_core::message::words::Excerpts;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
@@ -370,7 +371,7 @@ impl Census {
 
     /// What a reader lacks, as far as there is `room`. Feeders that are nearly up to date come first, so that the whole
     /// copy of one holds up no other.
-    fn excerpts(&mut self, now: Mono, reader: Role, asked: &[Ask], room: &mut usize) -> Vec<Excerpt> {
+    fn excerpts(&mut self, now: Mono, reader: Role, asked: &[Ask], room: &mut usize) -> Excerpts {
         let mut known = Vec::with_capacity(asked.len());
         known.extend(asked.iter().filter_map(|ask| {
             let place = self.feeders.place(ask.feeder)?;
@@ -394,16 +395,18 @@ impl Census {
         known.into_iter().map(excerpt).collect()
     }
 
-    fn on_excerpts(&mut self, now: Mono, relay: u16, excerpts: Vec<Excerpt>) {
-        if let Some(partner) = self.partners.get_mut(&relay) {
-            (partner.unanswered, partner.sends_excerpts) = (0, true);
-            if excerpts.iter().any(|it| it.covers.is_none()) {
-                partner.next_ask = now;
-            }
-        }
-        for excerpt in excerpts {
+    fn on_excerpts(&mut self, now: Mono, relay: u16, excerpts: Excerpts) {
+        let mut has_more = false;
+        for excerpt in excerpts.iter() {
+            has_more |= excerpt.covers.is_none();
             if let Some(feeder) = self.feeders.get_mut(excerpt.feeder) {
                 feeder.register.on_excerpt(now, excerpt, &mut self.newcomers);
+            }
+        }
+        if let Some(partner) = self.partners.get_mut(&relay) {
+            (partner.unanswered, partner.sends_excerpts) = (0, true);
+            if has_more {
+                partner.next_ask = now;
             }
         }
     }

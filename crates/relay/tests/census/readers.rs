@@ -15,8 +15,8 @@ impl World {
         }
         relay.tick(self.now, &mut out);
         let excerpts = out.0.extract_if(.., |(to, _)| to.role == Role::Gateway).map(|it| match it {
-            (to, Message::Census(CensusMessage::Excerpts { mut feeders, .. })) => {
-                (to.index, feeders.remove(0))
+            (to, Message::Census(CensusMessage::Excerpts { feeders, .. })) => {
+                (to.index, feeders.iter().next().unwrap())
             }
             other => panic!("{other:?}"),
         });
