@@ -9,7 +9,9 @@ use std::time::Duration;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::member::{CommandKeys, LIST_IS_HELD_BACK, MemberMessage, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster, lock};
-use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
+use nordlicht_runtime::{
+    DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, take_short_slices, wait_readable,
+};
 use nordlicht_wire::{FeederId, Key, RegionId, Reminder, Vote};
 
 use crate::address_book::AddressBook;
@@ -137,6 +139,7 @@ impl Shared {
         mut book: AddressBook,
         first_keys: Option<CommandKeys>,
     ) {
+        take_short_slices();
         let mut out = Outbox::default();
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
@@ -205,7 +208,8 @@ impl Shared {
     }
 
     fn tell(&self, mut teller: Teller) {
-        let (mut arrived, mut out) = (RecvBatch::new(LANE_SLOTS), Outbox::default());
+        take_short_slices();
+        let (mut arrived, mut out) = (RecvBatch::of_single_datagrams(LANE_SLOTS), Outbox::default());
         while !self.node.stopping() {
             let mut given = lock(&self.for_teller);
             let ready = given.clocks.zip(given.electorate.clone());
@@ -251,7 +255,7 @@ impl Shared {
     }
 
     fn receive(&self, mut reception: Reception) {
-        let (mut arrived, mut replies) = (RecvBatch::new(LANE_SLOTS), SendBatch::default());
+        let (mut arrived, mut replies) = (RecvBatch::of_single_datagrams(LANE_SLOTS), SendBatch::default());
         let (mut out, mut counted) = (Outbox::default(), Mono(0));
         while !self.node.stopping() {
             let membership = lock(&self.membership).clone();
@@ -369,7 +373,7 @@ mod tests {
             let socket = DeviceSocket::bind(([127, 0, 0, 1], 0).into()).unwrap().sorted(LANES).unwrap();
             socket.send_to(socket.local_addr(), &[nordlicht_wire::Kind::Hello as u8]);
             socket.send_to_many(&[Vote::CALM; Vote::LEN], [socket.local_addr(); LANE_SLOTS + 9]);
-            let (mut arrived, mut now) = (RecvBatch::new(LANE_SLOTS), Mono(0));
+            let (mut arrived, mut now) = (RecvBatch::of_single_datagrams(LANE_SLOTS), Mono(0));
             let read_clocks = || {
                 now = now + batch_time;
                 (now, ClusterTime(now.0))

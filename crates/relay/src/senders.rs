@@ -8,7 +8,7 @@ use std::sync::{Condvar, Mutex, PoisonError};
 use std::{io, thread};
 
 use nordlicht_core::lock;
-use nordlicht_runtime::{DeviceSocket, Handle};
+use nordlicht_runtime::{DeviceSocket, Handle, take_short_slices};
 
 use crate::Dispatch;
 
@@ -51,6 +51,7 @@ impl Senders {
 
     /// The first sender keeps the pace. One that falls behind calls the next.
     pub fn run(&self, node: &Handle, index: usize) {
+        take_short_slices();
         let (socket, call) = &self.each[index];
         let mut dispatch = lock(&self.dispatch);
         while !node.stopping() {

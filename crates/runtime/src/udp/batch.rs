@@ -12,6 +12,8 @@ use super::sys::{self, Arrival, Run};
 /// Room for the largest datagram, or the largest run that the kernel coalesces. The extra keeps the slots
 /// from starting in the same cache sets.
 const SLOT: usize = (1 << 16) + 1216;
+/// Room for any datagram of the protocol, also in an envelope.
+const SMALL_SLOT: usize = MAX_DATAGRAM + 64;
 /// The most segments in one send that every kernel with UDP segmentation takes.
 const MAX_SEGMENTS: usize = 64;
 /// Roughly what the kernel counts for an arrival beside its bytes.
@@ -39,6 +41,7 @@ impl AddAssign for Taken {
 pub struct RecvBatch {
     /// The kernel backs only the pages that datagrams have touched.
     bytes: Vec<u8>,
+    slot: usize,
     datagrams: Vec<Datagram>,
     full: bool,
     /// What an arrival has lately taken up, as in [`Taken::bytes`].
@@ -48,7 +51,22 @@ pub struct RecvBatch {
 impl RecvBatch {
     /// A slot takes one datagram, or up to 64 that a sender's single call made.
     pub fn new(slots: usize) -> Self {
-        Self { bytes: vec![0; slots.max(1) * SLOT], datagrams: Vec::new(), full: false, arrival_bytes: SLOT }
+        Self::with_slots_of(SLOT, slots)
+    }
+
+    /// For a [sorted](super::DeviceSocket::sorted) socket, which joins no datagrams. A batch then touches far fewer pages.
+    pub fn of_single_datagrams(slots: usize) -> Self {
+        Self::with_slots_of(SMALL_SLOT, slots)
+    }
+
+    fn with_slots_of(slot: usize, slots: usize) -> Self {
+        Self {
+            bytes: vec![0; slots.max(1) * slot],
+            slot,
+            datagrams: Vec::new(),
+            full: false,
+            arrival_bytes: slot,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -111,7 +129,7 @@ impl RecvBatch {
     /// Each of the `count` sockets gets a like share of the slots.
     pub(super) fn fill<'a>(&mut self, sockets: impl Iterator<Item = BorrowedFd<'a>>, count: usize) {
         self.clear();
-        let share = self.bytes.len() / SLOT / count;
+        let share = self.bytes.len() / self.slot / count;
         for (index, socket) in sockets.enumerate() {
             self.full |= self.fill_slots(socket, index * share..(index + 1) * share).arrivals == share;
         }
@@ -125,7 +143,7 @@ impl RecvBatch {
         mut on_taken: impl FnMut(usize, Taken),
     ) {
         self.clear();
-        let (mut free, mut left) = (0..self.bytes.len() / SLOT, most_bytes);
+        let (mut free, mut left) = (0..self.bytes.len() / self.slot, most_bytes);
         for (part, socket) in sockets {
             loop {
                 let wanted = left.div_ceil(self.arrival_bytes).min(free.len());
@@ -149,13 +167,15 @@ impl RecvBatch {
 
     fn fill_slots(&mut self, socket: BorrowedFd, slots: Range<usize>) -> Taken {
         let mut taken = Taken::default();
-        for room in self.bytes[slots.start * SLOT..slots.end * SLOT].chunks_mut(sys::PER_CALL * SLOT) {
-            let wanted = room.len() / SLOT;
+        for room in
+            self.bytes[slots.start * self.slot..slots.end * self.slot].chunks_mut(sys::PER_CALL * self.slot)
+        {
+            let wanted = room.len() / self.slot;
             let filled = sys::receive(
                 socket,
-                room.chunks_mut(SLOT),
+                room.chunks_mut(self.slot),
                 |Arrival { from, local, len, segment, stamp_us }| {
-                    let start = (slots.start + taken.arrivals) * SLOT;
+                    let start = (slots.start + taken.arrivals) * self.slot;
                     let (end, starts) = (start + len, (start..start + len).step_by(segment.max(1)));
                     self.datagrams
                         .extend(starts.map(|at| (from, local, at..end.min(at + segment), stamp_us)));
