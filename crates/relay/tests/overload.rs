@@ -3,6 +3,9 @@
 //! Each device stands for a hundred, so all work takes about a hundred times as long as in a real relay. Each relay then has the two
 //! million devices that it has in `drills/worst-day.toml`.
 
+#[path = "overload/lossy.rs"]
+mod lossy;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
@@ -223,22 +226,29 @@ struct Second {
     reverted: usize,
 }
 
+fn boot(id: u32, has_concentrator: bool) -> Device<VecDeque<Held>> {
+    let (telemetry_key, control_key) = (Key([1; 16]), KEY.device_key(id));
+    let provision = Provision {
+        id,
+        telemetry_key,
+        control_key,
+        has_concentrator,
+        claim: Claim { up_w: 3000, down_w: 3000, ..Claim::default() },
+        stop: Stop::default(),
+    };
+    let at = DeviceTime(u64::from(id.wrapping_mul(0x9E37_79B1) % 20_000) * 1000);
+    Device::boot(&provision, 1, at, VecDeque::<Held>::new())
+}
+
+fn acknowledge(device: &mut Device<VecDeque<Held>>, reading: &Reading, wires: &mut Wires) {
+    let ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, Credit::whole(4));
+    device.receive(wires.now, &ack.seal(&Key([1; 16]), 0), wires);
+}
+
 /// From when the fleet is steady.
 fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
-    let boot = |id: u32| {
-        let (telemetry_key, control_key) = (Key([1; 16]), KEY.device_key(id));
-        let provision = Provision {
-            id,
-            telemetry_key,
-            control_key,
-            has_concentrator: true,
-            claim: Claim { up_w: 3000, down_w: 3000, ..Claim::default() },
-            stop: Stop::default(),
-        };
-        let at = DeviceTime(u64::from(id.wrapping_mul(0x9E37_79B1) % 20_000) * 1000);
-        Device::boot(&provision, 1, at, VecDeque::<Held>::new())
-    };
-    let (mut devices, mut relays) = (Vec::from_iter((0..DEVICES).map(boot)), [0, 1].map(Relay::new));
+    let (mut devices, mut relays) =
+        (Vec::from_iter((0..DEVICES).map(|id| boot(id, true))), [0, 1].map(Relay::new));
     let mut wakes = BTreeMap::<u64, Vec<u32>>::new();
     (0..).zip(&devices).for_each(|(id, it)| wakes.entry(wake_ms(it, 0)).or_default().push(id));
     let mut down = BTreeMap::<u64, Vec<(Range<u32>, Bytes)>>::new();
@@ -276,8 +286,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
             let is_bundled = device.attachment().is_some_and(|(_, path)| path.bundled);
             for reading in std::mem::take(&mut wires.readings) {
                 if !is_on(&faults.gateways) && !is_cut(id, is_bundled) {
-                    let ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, Credit::whole(4));
-                    device.receive(now, &ack.seal(&Key([1; 16]), 0), &mut wires);
+                    acknowledge(device, &reading, &mut wires);
                 }
             }
             send_up(id, &mut wires);

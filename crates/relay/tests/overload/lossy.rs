@@ -1,0 +1,79 @@
+//! Direct devices on quick links that lose datagrams, with and without the relays' saving on repeated commands.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const FLEET: u32 = 60;
+
+/// Over all devices, from when they are steady.
+#[derive(Debug, Default)]
+struct Tally {
+    hellos: usize,
+    commands: usize,
+    /// Once for each 10 ms in which a device is in its default.
+    reverted: usize,
+}
+
+/// Relays that are told of an `absent` partner save nothing.
+fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
+    let mut devices = Vec::from_iter((0..FLEET).map(|id| boot(id, false)));
+    let (mut relays, mut rng) = ([0, 1].map(Relay::new), SmallRng::seed_from_u64(1));
+    let (mut up, mut down) = (VecDeque::<(u64, u32, Sent)>::new(), VecDeque::<(u64, u32, Bytes)>::new());
+    let (mut wires, mut tally) = (Wires::default(), Tally::default());
+    for ms in 0..(STEADY_S + seconds) * 1000 {
+        if ms == STEADY_S * 1000 {
+            tally = Tally::default();
+        }
+        let now = DeviceTime(ms * 1000);
+        wires.now = now;
+        let mut send_up = |id, wires: &mut Wires| {
+            tally.hellos += wires.hellos.len();
+            up.extend(
+                wires.hellos.drain(..).filter(|_| !rng.random_bool(loss)).map(|it| (ms + LINK_MS, id, it)),
+            );
+        };
+        while let Some((_, id, datagram)) = down.pop_front_if(|it| it.0 <= ms) {
+            devices[id as usize].receive(now, &datagram, &mut wires);
+            send_up(id, &mut wires);
+        }
+        for (id, device) in (0..).zip(&mut devices).filter(|_| ms % 10 == 0) {
+            if device.next_wake() <= now {
+                device.wake(now, &mut wires);
+                std::mem::take(&mut wires.readings).iter().for_each(|it| acknowledge(device, it, &mut wires));
+                send_up(id, &mut wires);
+            }
+            tally.reverted += usize::from(device.order(now).is_none());
+        }
+        while let Some((_, id, (relay, bundled, frame))) = up.pop_front_if(|it| it.0 <= ms) {
+            relays[usize::from(relay)].on_hello(id, bundled, frame);
+        }
+        let renewal = (ms % 315 == 1).then(|| command(ms, &relays));
+        for relay in &mut relays {
+            if let Some(renewal) = renewal.clone() {
+                relay.dispatch.push(Mono(now.0), renewal, Purpose::Renewal { turn: true }, absent);
+            }
+            relay.run(ms, |ids, datagram| {
+                tally.commands += usize::from(datagram[0] == Kind::Command as u8);
+                down.extend((!rng.random_bool(loss)).then_some((ms + LINK_MS, ids.start, datagram)));
+            });
+        }
+    }
+    tally
+}
+
+#[test]
+fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_nor_greets_much_more() {
+    const SECONDS: u64 = 1200;
+    for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 3.5)] {
+        let [saving, lavish] = [&[][..], &[0, 1]].map(|absent| play(loss, absent, SECONDS));
+        let each = |count| count as f64 / f64::from(FLEET) / SECONDS as f64;
+        println!("{loss}: {saving:?}, {lavish:?}");
+        assert!(saving.reverted == 0 && 5 * saving.hellos < 6 * lavish.hellos, "{saving:?}, {lavish:?}");
+        assert!(
+            each(saving.commands) < most_a_second && each(lavish.commands) > 6.3,
+            "{saving:?}, {lavish:?}"
+        );
+    }
+}
