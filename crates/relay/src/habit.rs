@@ -21,9 +21,10 @@ pub struct Habit {
 }
 
 impl Habit {
-    /// A device greets three times in a ticket's life.
-    pub fn on_welcome(&mut self, now: Mono, life_s: u8) {
-        if now >= self.next_occasion {
+    /// A device greets three times in a ticket's life. A hello that tells of a lost one always counts, so a link that
+    /// loses much is seldom tried again.
+    pub fn on_welcome(&mut self, now: Mono, life_s: u8, has_missed: bool) {
+        if now >= self.next_occasion || has_missed {
             let routine = Duration::from_secs(life_s.into()) / 3;
             let gap = routine - routine / OUT_OF_TURN_ONE_IN;
             (self.next_occasion, self.due) =
@@ -50,7 +51,9 @@ mod tests {
             (out_of_turn, regular_s) =
                 (out_of_turn + u32::from(has_lost), regular_s + u32::from(habit.is_regular));
             if has_lost || second % 20 == 7 || second == 0 {
-                [0, 200_000].into_iter().for_each(|us| habit.on_welcome(Mono(second * 1_000_000 + us), 60));
+                [0, 200_000]
+                    .into_iter()
+                    .for_each(|us| habit.on_welcome(Mono(second * 1_000_000 + us), 60, false));
             }
         }
         (out_of_turn, regular_s)

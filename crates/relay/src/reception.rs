@@ -509,7 +509,12 @@ impl Reception {
             let may_rest = subscriptions.as_ref().is_some_and(|it| it.may_rest(seat.index, &hello));
             let ticket = self.census.on_hello(now, seat, &hello, may_rest && rank >= Vote::NOMINAL_QUOTA);
             if let Some(subscriptions) = subscriptions {
-                subscriptions.on_welcome(now, seat.index, ticket.map(|it| it.life_s), &mut self.updates);
+                subscriptions.on_welcome(
+                    now,
+                    (seat.index, &hello),
+                    ticket.map(|it| it.life_s),
+                    &mut self.updates,
+                );
             }
             Some(Place { seat, feeder: seat.feeder, region: roll.region, rank, gateways, relays, ticket })
         } else {

@@ -161,15 +161,15 @@ impl Subscriptions {
     pub fn on_welcome(
         &mut self,
         now: Mono,
-        index: SeatId,
+        (index, hello): (SeatId, &Hello),
         life_s: Option<u8>,
         updates: &mut VecDeque<Update>,
     ) {
         let slot = self.seats[index as usize].listener - 1;
         let listener = &mut self.listeners[slot as usize];
-        life_s
-            .filter(|_| !listener.is_concentrator)
-            .inspect(|life_s| listener.habit.on_welcome(now, *life_s));
+        if let Some(life_s) = life_s.filter(|_| !hello.bundled) {
+            listener.habit.on_welcome(now, life_s, hello.missed.contains(&true));
+        }
         self.list(now, slot, updates);
         let listed = self.listeners[slot as usize].listed.filter(|(_, thrift)| *thrift > Thrift::None);
         updates.extend(listed.map(|(it, _)| Update::Greeted(self.region, it.feeder, it.address)));

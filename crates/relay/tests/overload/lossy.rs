@@ -64,13 +64,12 @@ fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
 }
 
 #[test]
-fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_nor_greets_much_more() {
+fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_nor_greets_a_tenth_more() {
     const SECONDS: u64 = 1200;
-    for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 3.5)] {
+    for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 4.0)] {
         let [saving, lavish] = [&[][..], &[0, 1]].map(|absent| play(loss, absent, SECONDS));
         let each = |count| count as f64 / f64::from(FLEET) / SECONDS as f64;
-        println!("{loss}: {saving:?}, {lavish:?}");
-        assert!(saving.reverted == 0 && 5 * saving.hellos < 6 * lavish.hellos, "{saving:?}, {lavish:?}");
+        assert!(saving.reverted == 0 && 10 * saving.hellos < 11 * lavish.hellos, "{saving:?}, {lavish:?}");
         assert!(
             each(saving.commands) < most_a_second && each(lavish.commands) > 6.3,
             "{saving:?}, {lavish:?}"
