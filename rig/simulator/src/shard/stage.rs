@@ -117,7 +117,7 @@ impl Stage {
             for (kind, frame) in frames(&buffer[..len]).flatten() {
                 match kind {
                     Kind::Hello => self.welcome(frame, from),
-                    Kind::Reading => self.take_reading(frame),
+                    Kind::Reading | Kind::Batch => self.take_readings(kind, frame),
                     _ => {}
                 }
             }
@@ -125,14 +125,18 @@ impl Stage {
         has_come
     }
 
-    fn take_reading(&mut self, frame: &[u8]) {
-        let seat = Kind::Reading.seat(frame).unwrap();
-        let reading =
-            Reading::open(frame, &self.keys[self.shard.plan.scenario.fleet.device(seat) as usize][0])
-                .unwrap();
-        let prints = self.prints.entry(self.now_us).or_default();
-        *prints = prints.wrapping_add(reading.print());
-        self.feeders[usize::from(seat.feeder)].unacked.push(reading);
+    fn take_readings(&mut self, kind: Kind, frame: &[u8]) {
+        let seat = kind.seat(frame).unwrap();
+        let key = &self.keys[self.shard.plan.scenario.fleet.device(seat) as usize][0];
+        let take = |reading: Reading| {
+            let prints = self.prints.entry(self.now_us).or_default();
+            *prints = prints.wrapping_add(reading.print());
+            self.feeders[usize::from(seat.feeder)].unacked.push(reading);
+        };
+        match kind {
+            Kind::Batch => Batch::open(frame, key).unwrap().readings().for_each(take),
+            _ => std::iter::once(Reading::open(frame, key).unwrap()).for_each(take),
+        }
     }
 
     fn welcome(&mut self, frame: &[u8], from: SocketAddr) {
