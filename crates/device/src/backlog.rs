@@ -102,12 +102,15 @@ impl Held {
         self.rest >> STATUS_SHIFT == status as u64
     }
 
-    /// Calls `work` with it. That is compiled twice, so that the compiler can leave out much for the usual kind: unacked,
-    /// not carried, and for a whole window.
+    /// The same as [`Self::window`], [`Self::slot`] and [`Self::print`]. For the usual kind, the compiler can leave out much.
     #[inline(always)]
-    pub(crate) fn by_kind<T>(self, mut work: impl FnMut(Self) -> T) -> T {
-        const KIND: u64 = 0xF3 << 56;
-        if self.rest & KIND == 0 { work(Self { rest: self.rest & !KIND, ..self }) } else { work(self) }
+    pub(crate) fn place_and_print(&self) -> (Window, u8, u32) {
+        if (self.interval(), self.values().is_carried) == (Interval::Ms200, false) {
+            let values = Values { is_carried: false, ..self.values() };
+            return (self.window(), 0, values.print(self.time_ms(), Interval::Ms200));
+        }
+        core::hint::cold_path();
+        (self.window(), self.slot(), self.print())
     }
 
     #[inline]

@@ -47,6 +47,17 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// That of a reading which lies so far into its window. For the usual interval, the compiler can leave out much.
+    #[inline(always)]
+    pub(crate) fn of_reading(&Reading { head, values }: &Reading, offset_ms: u8) -> Self {
+        let (seat, interval) = (head.seat.index, head.interval);
+        if interval == Interval::Ms200 {
+            return Self::of(&Entry { seat, slot: 0, interval: Interval::Ms200, values });
+        }
+        std::hint::cold_path();
+        Self::of(&Entry { seat, slot: interval.slot(offset_ms), interval, values })
+    }
+
     #[inline(always)]
     pub fn of(entry: &Entry) -> Self {
         Self {

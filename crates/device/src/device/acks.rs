@@ -118,16 +118,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             if held.time_ms() >= end_ms {
                 break;
             }
-            held.by_kind(
-                #[inline(always)]
-                |held| {
-                    if covers(held.window(), held.slot()) && !held.is(Status::Refused) {
-                        covered.places.end = index + 1;
-                        covered.fingerprint = covered.fingerprint.wrapping_add(held.print());
-                        covered.news += usize::from(!held.is_settled());
-                    }
-                },
-            );
+            let (window, slot, print) = held.place_and_print();
+            if covers(window, slot) && !held.is(Status::Refused) {
+                covered.places.end = index + 1;
+                covered.fingerprint = covered.fingerprint.wrapping_add(print);
+                covered.news += usize::from(!held.is_settled());
+            }
         }
         covered
     }
@@ -144,10 +140,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 fingerprint = fingerprint.wrapping_sub(held.print());
             }
             self.backlog.drop_oldest();
-            held.by_kind(
-                #[inline(always)]
-                |held| note(Event::Acked(self.reading(&held))),
-            );
+            note(Event::Acked(self.reading(&held)));
         }
         (self.gone, self.unseated) = (Gone { stretch: stretch.0 as u8, fingerprint }, false);
         self.drop_settled();

@@ -11,7 +11,6 @@ mod reminders;
 mod retries;
 
 use core::borrow::BorrowMut;
-use core::mem::offset_of;
 use core::net::{Ipv4Addr, SocketAddr};
 
 use nordlicht_wire::{
@@ -20,7 +19,7 @@ use nordlicht_wire::{
 };
 
 use self::bypass::Way;
-pub use self::plain::PlainWake;
+pub use self::plain::{PlainWake, Reported};
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
 use crate::orders::{Orders, Standing, Switched};
@@ -128,9 +127,6 @@ impl<B: Backlog> Device<B> {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// A command usually touches only so many of the first bytes. A host of many devices can prefetch them.
-    pub const COMMAND_BYTES: usize = offset_of!(Self, telemetry_key);
-
     /// [`Device::boot`] for a host of many devices, which gains from keeping their [`Contacts`] elsewhere:
     /// `keep` may be `Box::new`.
     pub fn boot_with(
@@ -219,7 +215,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             && !self.may_stray_by(until)
     }
 
-    /// Whether a command has given it cause to vote or greet. It touches only [`Self::COMMAND_BYTES`].
+    /// Whether a command has given it cause to vote or greet.
     #[inline(always)]
     pub fn turns_to_relays(&self, now: DeviceTime) -> bool {
         self.is_active(now) || now >= self.greet_at

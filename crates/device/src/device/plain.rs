@@ -12,36 +12,47 @@ use crate::{Backlog, DeviceTime};
 
 const _: () = assert!(ACK_SILENCE_MS <= RESEND_MS as u64, "while acks come in time, nothing is resent");
 
-/// A wake that is due, and in which the device will only take a reading and send that through its concentrator.
+/// A device's next wake, in which the device will only take a reading and send that through its concentrator.
 pub struct PlainWake<'a, B, C> {
     device: &'a mut Device<B, C>,
-    now: DeviceTime,
     slot: Slot,
+    /// Its [`Device::next_wake`].
+    pub due: DeviceTime,
     /// After it, [`Device::is_quiet_until`] holds for any time before this.
     pub quiet_until: DeviceTime,
 }
 
+/// What a [`PlainWake`] has done.
+pub struct Reported {
+    /// It has been [sampled](crate::Event::Sampled), and the host must send it.
+    pub reading: Reading,
+    /// The order in force has been [changed](crate::Event::Checked).
+    pub is_checked: bool,
+    /// The time from this wake to the next.
+    pub pause_us: u64,
+}
+
 impl<B: Backlog, C: BorrowMut<Contacts>> PlainWake<'_, B, C> {
-    /// [`Device::wake`] for a host that can follow, and has measured these values anew. The host must send the reading,
-    /// which has been [sampled](crate::Event::Sampled). Also says whether the order has been [changed](crate::Event::Checked).
+    /// [`Device::wake`] at the time when it is due, for a host that can follow and has measured these values anew.
     #[inline(always)]
-    pub fn sample(self, power_w: i32, frequency_mhz: u16, state: State) -> (Reading, bool) {
-        let Self { device, now, slot, .. } = self;
+    pub fn sample(self, power_w: i32, frequency_mhz: u16, state: State) -> Reported {
+        let Self { device, due: now, slot, .. } = self;
         if device.backlog.count() == 0 {
             device.last_ack = now;
         }
         (device.report_in, device.has_read) = (device.report_in - u8::from(slot.leads), true);
         let (values, is_checked) = device.check(now, Values::new(power_w, frequency_mhz, state), true);
         device.schedule.take_next();
-        (device.keep(now, &slot, values), is_checked)
+        let pause_us = 1000 * (device.schedule.next_ms() - slot.time_ms);
+        Reported { reading: device.keep(now, &slot, values), is_checked, pause_us }
     }
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// `None` if the host must call [`Self::wake`]. Otherwise the device follows a command.
     #[inline(always)]
-    pub fn plain_wake(&mut self, now: DeviceTime) -> Option<PlainWake<'_, B, C>> {
-        let slot = self.schedule.usual_at(now)?;
+    pub fn plain_wake(&mut self) -> Option<PlainWake<'_, B, C>> {
+        let (now, slot) = self.schedule.usual_next()?;
         let quiet_until = self.greet_at.min(self.last_command.plus_ms(COMMAND_SILENCE_MS));
         let quiet_until =
             quiet_until.min(self.order(now)?.hold_until).min(now.plus_ms(LOST_MS - ACK_SILENCE_MS));
@@ -51,7 +62,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             && !(self.batcher.is_on || self.batcher.unsent > 0 || self.backlog.is_full())
             && (self.report_in > 0 || !slot.leads)
             && self.is_answered(now, &slot);
-        is_plain.then_some(PlainWake { device: self, now, slot, quiet_until })
+        is_plain.then_some(PlainWake { device: self, slot, due: now, quiet_until })
     }
 
     /// Whether its acks come in time and in order.

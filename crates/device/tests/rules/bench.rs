@@ -223,13 +223,15 @@ impl Bench {
         let Some(count) = &mut self.plain_wakes else { return device.wake(*now, wires) };
         let next_values = wires.next_values;
         let values = wires.measure().filter(|values| !values.is_carried);
-        let (Some(values), Some(wake)) = (values, device.plain_wake(*now)) else {
+        let (Some(values), Some(wake)) = (values, device.plain_wake().filter(|wake| wake.due == *now)) else {
             wires.next_values = next_values;
             return device.wake(*now, wires);
         };
         let quiet_until = DeviceTime(wake.quiet_until.0 - 1);
-        let (reading, is_checked) = wake.sample(values.power_w, values.frequency_mhz, values.state);
+        let Reported { reading, is_checked, pause_us } =
+            wake.sample(values.power_w, values.frequency_mhz, values.state);
         *count += 1;
+        assert_eq!(device.next_wake().0, now.0 + pause_us);
         assert!(device.is_quiet_until(quiet_until));
         wires.events.extend(device.order(*now).filter(|_| is_checked).copied().map(Event::Checked));
         wires.note(Event::Sampled(reading));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use nordlicht_wire::{FeederId, Reading, WINDOW_MS, Window};
 
 use crate::devices::FeederWindow;
-use crate::{Entry, Micros, Tally};
+use crate::{Micros, Tally};
 
 /// How many windows the table has room for.
 const RECENT: usize = 64;
@@ -109,9 +109,7 @@ impl Outcomes<'_> {
             self.rows.add_acked(sums);
             *sums = Acked { key, tally: Tally::default(), last_us: now, late: 0 };
         }
-        let Reading { head, values } = *reading;
-        let slot = head.interval.slot((head.time_ms - window.0 * WINDOW_MS) as u8);
-        sums.tally += Tally::of(&Entry { seat: head.seat.index, slot, interval: head.interval, values });
+        sums.tally += Tally::of_reading(reading, (reading.head.time_ms - window.0 * WINDOW_MS) as u8);
         sums.late += i64::from(age > FeederWindow::PROMPT);
         sums.last_us = sums.last_us.max(now);
     }

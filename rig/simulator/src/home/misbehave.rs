@@ -1,6 +1,7 @@
 //! What broken firmware sends: floods and garbled frames.
 
 use nordlicht_device::{LONGEST_FRAME, Path};
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{HEADER, Join, Key, Kind, Reading, Seat, Servers, Values};
 
 use super::{Home, Papers, World};
@@ -34,6 +35,13 @@ pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>,
 }
 
 impl Home {
+    #[inline]
+    pub fn prefetch_flood(&self, world: &World, index: u32) {
+        self.device.attachment().into_iter().for_each(|(_, path)| prefetch_all(path.server));
+        prefetch_all(&world.papers[index as usize]);
+        world.network.up.replays.prefetch_times(index);
+    }
+
     /// Sends `frames` validly sealed frames at once, whatever its credit. A tenth are joins, and the rest are its last
     /// readings, all different once it has sent enough. Up to a third are retries of the oldest that it holds.
     pub fn flood(&mut self, world: &mut World, index: u32, now_us: u64, frames: usize, round: u32) {

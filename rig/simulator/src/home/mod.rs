@@ -15,7 +15,6 @@ mod visit;
 mod waking;
 
 use std::collections::VecDeque;
-use std::mem::offset_of;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +30,7 @@ pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
-pub use self::waking::{end_naps, hear_alarms};
+pub use self::waking::{end_naps, hear_alarms, visit_all};
 use crate::grid::TrueGrid;
 use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
@@ -119,10 +118,10 @@ impl World {
     }
 
     #[inline(never)]
-    fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
+    fn sampled(&mut self, sample: Sample) {
         self.status.live.sampled += 1;
-        self.hold(home, 1);
-        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(home as usize, reading, sample));
+        self.hold(sample.device, 1);
+        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(&[sample]));
     }
 
     #[cold]
@@ -247,20 +246,7 @@ pub struct Home {
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
-const _: () = assert!(size_of::<Home>() <= 8 * 64 && COMMAND_BYTES.end <= 5 * 64);
-
-/// What to prefetch for one kind of visit.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Footprint {
-    Command,
-    /// The whole home and its mail.
-    Quiet,
-    /// Its contacts too.
-    All,
-}
-
-/// The part of a home that a command usually touches.
-pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Home, device) + Firmware::COMMAND_BYTES;
+const _: () = assert!(size_of::<Home>() <= 8 * 64);
 
 impl Home {
     /// It starts without power. `charge` is in fifteenths, and counts for a battery.

@@ -113,11 +113,16 @@ impl Sampling<'_> {
         let honest =
             self.world.network.lines[self.index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
         let Self { times: Times { at_us: now_us, due_us: scheduled_us, .. }, true_power_w, .. } = *self;
-        self.world.sampled(
-            self.index,
+        let (device, reading) = (self.index, *reading);
+        self.world.sampled(Sample {
+            device,
             reading,
-            Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
-        );
+            scheduled_us,
+            now_us,
+            honest,
+            arrives_us,
+            true_power_w,
+        });
     }
 }
 

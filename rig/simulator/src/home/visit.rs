@@ -121,9 +121,15 @@ impl Home {
         for reading in self.device.unacked() {
             let at_us = self.household.appliance.at_us - 1000 * (newest.head.time_ms - reading.head.time_ms);
             let true_power_w = reading.values.power_w;
-            let sample =
-                Sample { scheduled_us: at_us, now_us: at_us, honest: false, arrives_us: None, true_power_w };
-            world.sampled(index, &reading, sample);
+            world.sampled(Sample {
+                device: index,
+                reading,
+                scheduled_us: at_us,
+                now_us: at_us,
+                honest: false,
+                arrives_us: None,
+                true_power_w,
+            });
         }
     }
 }

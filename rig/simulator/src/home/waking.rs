@@ -5,7 +5,7 @@
 //! device a frame, or looks at it, first has it catch up.
 
 use super::round::{Few, Homes, ROUND, Round, Visit};
-use super::{Home, World};
+use super::{Home, World, acks, obeying};
 use crate::clock::true_monotonic_us;
 use crate::network::Reader;
 use crate::wheel::{TICK_US, tick_after};
@@ -77,6 +77,57 @@ pub fn end_naps(
     drop(again);
 }
 
+/// Does some `work` for the homes that `entries` name, once each has caught up with the `clock`. `fetch` starts to
+/// load what the work needs beyond a home.
+#[inline(always)]
+pub fn visit_all<T>(
+    homes: &mut [Home],
+    world: &mut World,
+    known: &mut Reader,
+    (entries, index): (&[T], impl Fn(&T) -> u32),
+    (mut clock, fetch): (impl FnMut() -> u64, impl Fn(&Home, &World, u32)),
+    mut work: impl FnMut(&mut Home, &mut World, &T, u64),
+) {
+    let mut homes = Homes::all(homes);
+    let indices = |first: usize| Few::from_iter(entries.iter().skip(first).take(ROUND).map(&index));
+    let mut next = indices(0);
+    fetch_first(&mut homes, world, &next);
+    for (end, some) in (ROUND..).step_by(ROUND).zip(entries.chunks(ROUND)) {
+        let these = std::mem::replace(&mut next, indices(end));
+        these.iter().for_each(|&index| fetch(homes.at(index), world, index));
+        let now_us = clock();
+        catch_up(homes.borrow(), world, known, &these, now_us);
+        for (place, entry) in some.iter().enumerate() {
+            next.get(place)
+                .into_iter()
+                .for_each(|&index| homes.fetch(&world.network.lines, &world.recorder, index));
+            work(homes.at(index(entry)), world, entry, now_us);
+        }
+    }
+}
+
+/// Has a round of homes do all that has waited, up to `now_us`.
+#[inline(never)]
+fn catch_up(mut homes: Homes, world: &mut World, known: &mut Reader, indices: &[u32], now_us: u64) {
+    indices.iter().for_each(|&index| homes.at(index).fetch_outlying(world, index));
+    loop {
+        let mut visits = Few::new();
+        for &index in indices {
+            if let Some(due_us) = world.network.nap_over(index, now_us) {
+                world.network.naps.end(index);
+                visits.push(Visit::new(index, due_us, 0));
+            }
+        }
+        if visits.is_empty() {
+            break;
+        }
+        Round { now_us, next: &[], behind: &mut Vec::new() }.play(&mut homes, world, known, &visits);
+    }
+    let visits = Few::from_iter(indices.iter().map(|&index| Visit::new(index, now_us, 0)));
+    obeying::read_commands(homes.borrow(), world, known, &visits);
+    acks::read(homes, world, &visits);
+}
+
 fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
     indices.iter().for_each(|&index| homes.fetch(&world.network.lines, &world.recorder, index));
 }
@@ -91,26 +142,8 @@ impl Home {
     }
 
     /// Does all that has waited, up to `now_us`.
-    #[inline(always)]
     pub fn catch_up(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
-        self.catch_up_on_orders(world, known, index, now_us);
-        self.read_acks(world, index, now_us);
-    }
-
-    /// The same without the acks since its last sample, which have no bearing on a command.
-    #[inline(always)]
-    pub fn catch_up_on_orders(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
-        while let Some(due_us) = world.network.nap_over(index, now_us) {
-            self.end_nap(world, known, index, (due_us, now_us));
-        }
-        self.read_commands(world, known, index, now_us);
-    }
-
-    #[inline(never)]
-    fn end_nap(&mut self, world: &mut World, known: &mut Reader, index: u32, (due_us, now_us): (u64, u64)) {
-        world.network.naps.end(index);
-        let round = Round { now_us, next: &[], behind: &mut Vec::new() };
-        round.play(&mut Homes::one(self, index), world, known, &[Visit::new(index, due_us, 0)]);
+        catch_up(Homes::one(self, index), world, known, &[index], now_us);
     }
 
     /// Sets an alarm in the place of its nap, if what it has just heard calls for that.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_runtime::prefetch_all;
 
 use crate::wheel::Tick;
 
@@ -39,11 +39,6 @@ impl Naps {
     #[inline(always)]
     pub fn end(&mut self, home: u32) {
         self.0[home as usize] = AWAKE;
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self, home: usize) {
-        prefetch_at(&self.0, home);
     }
 
     #[inline(always)]

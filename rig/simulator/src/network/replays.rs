@@ -4,7 +4,7 @@
 //! its link as one entry of a wheel, and takes its frames when it arrives.
 
 use nordlicht_device::Path;
-use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Reading};
 
 use super::{Frame, Network, UP_BYTES};
@@ -21,6 +21,8 @@ const AHEAD: usize = 4;
 #[derive(Default)]
 pub struct Kept {
     frames: Vec<Sealed>,
+    /// The low bits of their sample times, so that a look needs no frame.
+    times: [u32; MOST_KEPT],
     /// The one that has been kept the longest, once there is no more room.
     next: u8,
 }
@@ -30,14 +32,18 @@ impl Kept {
     #[inline]
     pub fn keep(&mut self, reading: &Reading, key: &Key, room: usize) {
         let room = room.clamp(1, MOST_KEPT);
-        if self.frames.iter().any(|frame| Reading::head_of(frame).time_ms == reading.head.time_ms) {
+        let time = reading.head.time_ms as u32;
+        // Without an early end, the compiler compares several at once.
+        if self.times[..self.frames.len()].iter().fold(false, |is_kept, &kept| is_kept | (kept == time)) {
             return;
         }
         if self.frames.len() < room {
+            self.times[self.frames.len()] = time;
             self.frames.reserve_exact(room - self.frames.len());
             self.frames.push(reading.seal(key));
         } else {
-            self.frames[usize::from(self.next)] = reading.seal(key);
+            (self.frames[usize::from(self.next)], self.times[usize::from(self.next)]) =
+                (reading.seal(key), time);
             self.next = (self.next + 1) % self.frames.len() as u8;
         }
     }
@@ -85,7 +91,12 @@ impl Replays {
     }
 
     #[inline]
-    pub fn prefetch(&self, home: u32) {
+    pub fn prefetch_times(&self, home: u32) {
+        self.kept.get(home as usize).into_iter().for_each(prefetch_all);
+    }
+
+    #[inline]
+    fn prefetch(&self, home: u32) {
         self.kept.get(home as usize).inspect(|kept| prefetch_all(&kept.frames[..]));
     }
 }
@@ -103,7 +114,7 @@ impl Network {
     pub(super) fn carry_replays(&mut self, now_us: u64, most: usize) -> Option<(u64, usize)> {
         let (late_us, due) = self.up.replays.wheel.take(now_us, most.div_ceil(MOST_KEPT))?;
         let due = due.to_vec();
-        due.iter().for_each(|burst| prefetch_at(&self.up.replays.kept, burst.way.home as usize));
+        due.iter().for_each(|burst| self.up.replays.prefetch_times(burst.way.home));
         due.iter().take(AHEAD).for_each(|burst| self.up.replays.prefetch(burst.way.home));
         for (place, &Burst { way, count }) in due.iter().enumerate() {
             due.get(place + AHEAD).inspect(|later| self.up.replays.prefetch(later.way.home));

@@ -6,10 +6,9 @@ use std::f64::consts::TAU;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::{Interval, WINDOW_MS};
 
-use super::work::visit;
 use super::{Feeder, Shard};
 use crate::clock::true_monotonic_us;
-use crate::home::{Footprint, World};
+use crate::home::{Home, World, visit_all};
 use crate::network::{ADDRESSES, CommandId, fault};
 use crate::protocol::Fault;
 use crate::status::Work;
@@ -159,9 +158,7 @@ impl Shard {
         let waits = |&home: &u32| !spares_naps(effect) || world.network.nap_over(home, now_us).is_some();
         let (waiting, known) =
             (Vec::from_iter(struck.iter().copied().filter(waits)), &mut down.known.reader());
-        visit(homes, world, &waiting, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
-            home.catch_up(world, known, index, now_us);
-        });
+        visit_all(homes, world, known, (&waiting, |&home| home), (|| now_us, |_, _, _| {}), |_, _, _, _| {});
         for &home in struck.iter().filter(|_| !spares_naps(effect)) {
             world.network.single_out_commands(home, down);
         }
@@ -318,7 +315,7 @@ impl Shard {
     fn deliver_again(&mut self, now_us: u64, home: u32, id: CommandId) {
         let Self { homes, world, down, faults, .. } = self;
         let Some(parsed) = down.known.get(id) else { return };
-        homes[home as usize].catch_up_on_orders(world, &mut down.known.reader(), home, now_us);
+        homes[home as usize].catch_up(world, &mut down.known.reader(), home, now_us);
         if faults.let_pass(world, (home, id)) {
             homes[home as usize].hear_rare_command(world, home, now_us, &parsed);
         }
@@ -339,12 +336,18 @@ impl Shard {
                 .min(count - first)
                 .min((FLOOD_TURN / FLOOD_ROUND_WINDOWS / factor.max(1.0)).ceil() as u64);
             let flooding = &fault.homes[first as usize..(first + bursts) as usize];
-            visit(homes, world, flooding, (|&home| home, Footprint::All), |home, world, &index, now_us| {
-                let own = 8 / world.network.lines[index as usize].interval.eighths();
-                let frames = (FLOOD_ROUND_WINDOWS * (factor - f64::from(own)) + world.rng.f64()) as usize;
-                home.catch_up(world, known, index, now_us);
-                home.flood(world, index, now_us, frames, round);
-            });
+            visit_all(
+                homes,
+                world,
+                known,
+                (flooding, |&home| home),
+                (true_monotonic_us, Home::prefetch_flood),
+                |home, world, &index, now_us| {
+                    let own = 8 / world.network.lines[index as usize].interval.eighths();
+                    let frames = (FLOOD_ROUND_WINDOWS * (factor - f64::from(own)) + world.rng.f64()) as usize;
+                    home.flood(world, index, now_us, frames, round);
+                },
+            );
             world.late(
                 Work::Floods,
                 elapsed_us.saturating_sub((fault.bursts + bursts) * FLOOD_ROUND_US / count),

@@ -96,7 +96,7 @@ impl Shard {
             batteries.response_w += caught_up * (batteries.target_w - batteries.response_w);
         }
         for home in Vec::from_iter(world.recorder.iter().flat_map(|recorder| recorder.owed_again(now_us))) {
-            homes[home as usize].catch_up_on_orders(world, &mut down.known.reader(), home, now_us);
+            homes[home as usize].catch_up(world, &mut down.known.reader(), home, now_us);
         }
         let offered = std::mem::take(&mut world.network.exchange.offered);
         if let Some(recorder) = &mut world.recorder {

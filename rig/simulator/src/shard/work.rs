@@ -1,12 +1,12 @@
 //! A shard's work, in short turns, so that nothing waits long behind something less urgent.
 
-use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes};
+use nordlicht_runtime::prefetch_at;
 
 use super::Shard;
 use crate::clock::true_monotonic_us;
 use crate::grid::law;
-use crate::home::{COMMAND_BYTES, Footprint, Home, World, end_naps, hear_alarms};
-use crate::network::{Downlinks, fault};
+use crate::home::{Home, World, end_naps, hear_alarms, visit_all};
+use crate::network::Downlinks;
 use crate::protocol::Live;
 use crate::status::{Edge, Work};
 
@@ -19,94 +19,10 @@ const FRAMES_UP: usize = 4096;
 const NOTICES: usize = 1024;
 const ACKS: usize = 1024;
 const BOOTS: usize = 256;
-/// How many homes ahead the loop fetches, or twice that for commands, and how many share one reading of the clock.
-const AHEAD: usize = 6;
-const BATCH: usize = 32;
-/// A device that holds more readings is about to look for a gateway.
-const MOST_HELD_IN_CALM: u16 = 5;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
 /// About so many may wait for their first ack.
 const MAX_UNACKED: u64 = 10_000;
-
-#[inline(always)]
-fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
-    prefetch_bytes(
-        &homes[index],
-        if footprint == Footprint::Command { COMMAND_BYTES } else { 0..size_of::<Home>() },
-    );
-    prefetch_at(&world.network.lines, index);
-    if footprint == Footprint::Command {
-        world.network.naps.prefetch(index);
-    }
-    if let Some(recorder) = &world.recorder {
-        prefetch_at(recorder.states(), index);
-        if footprint == Footprint::Command {
-            prefetch_at(recorder.orders(), index);
-        } else {
-            prefetch_at(recorder.clocks(), index);
-        }
-    }
-}
-
-/// Fetches what only a home and its line can point to.
-#[inline(always)]
-fn fetch_more(
-    homes: &[Home],
-    World { network, papers, .. }: &World,
-    (index, now_us): (u32, u64),
-    footprint: Footprint,
-) {
-    let (home, line) = (&homes[index as usize], &network.lines[index as usize]);
-    if footprint != Footprint::Command {
-        network.letters.prefetch(&line.mailbox);
-        home.prefetch_outlying(line);
-    } else if network.nap_over(index, now_us).is_some() {
-        network.letters.prefetch(&line.mailbox);
-        prefetch_bytes(home, 0..size_of::<Home>());
-    }
-    let is_busy = line.faults & fault::OVERLOAD != 0 || line.held > MOST_HELD_IN_CALM;
-    if footprint == Footprint::All || footprint == Footprint::Quiet && is_busy {
-        home.prefetch_contacts();
-    }
-    if footprint != Footprint::Command && line.floods {
-        prefetch_all(&papers[index as usize]);
-    }
-    if footprint == Footprint::All && line.floods {
-        network.up.replays.prefetch(index);
-    }
-}
-
-/// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
-/// visit, so the `footprint` of each is fetched while earlier ones are at work.
-#[inline(always)]
-pub fn visit<T>(
-    homes: &mut [Home],
-    world: &mut World,
-    entries: &[T],
-    (index, footprint): (impl Fn(&T) -> u32, Footprint),
-    mut work: impl FnMut(&mut Home, &mut World, &T, u64),
-) {
-    let ahead = if footprint == Footprint::Command { 2 * AHEAD } else { AHEAD };
-    let mut now_us = true_monotonic_us();
-    entries.iter().take(ahead).for_each(|entry| fetch(homes, world, index(entry) as usize, footprint));
-    entries
-        .iter()
-        .take(ahead / 2)
-        .for_each(|entry| fetch_more(homes, world, (index(entry), now_us), footprint));
-    for (place, entry) in entries.iter().enumerate() {
-        if let Some(next) = entries.get(place + ahead) {
-            fetch(homes, world, index(next) as usize, footprint);
-        }
-        if let Some(next) = entries.get(place + ahead / 2) {
-            fetch_more(homes, world, (index(next), now_us), footprint);
-        }
-        work(&mut homes[index(entry) as usize], world, entry, now_us);
-        if place % BATCH == BATCH - 1 {
-            now_us = true_monotonic_us();
-        }
-    }
-}
 
 /// Takes steps until `most` things are done or none is due. Says whether any may be left.
 #[inline]
@@ -228,18 +144,21 @@ impl Shard {
         let (late_us, due) = commands.take(now_us, most)?;
         let stamped = &mut known.reader();
         let mut parsed = (due[0].1, known.get(due[0].1));
-        visit(
+        let fetch = |_: &Home, world: &World, index| {
+            world.recorder.iter().for_each(|recorder| prefetch_at(recorder.orders(), index as usize))
+        };
+        visit_all(
             homes,
             world,
-            due,
-            (|entry| entry.0, Footprint::Command),
+            stamped,
+            (due, |entry| entry.0),
+            (true_monotonic_us, fetch),
             #[inline(always)]
             |home, world, &entry, now_us| {
                 if parsed.0 != entry.1 {
                     parsed = (entry.1, known.get(entry.1));
                 }
                 let Some(command) = &parsed.1 else { return };
-                home.catch_up_on_orders(world, stamped, entry.0, now_us);
                 if faults.let_pass(world, entry) {
                     home.hear_command(world, entry.0, now_us, command);
                 }
@@ -251,13 +170,13 @@ impl Shard {
     fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.acks.take(now_us, most)?;
         let known = &mut self.down.known.reader();
-        visit(
+        visit_all(
             &mut self.homes,
             &mut self.world,
-            due,
-            (|ack| ack.home, Footprint::Quiet),
+            known,
+            (due, |ack| ack.home),
+            (true_monotonic_us, |_, _, _| {}),
             |home, world, ack, now_us| {
-                home.catch_up(world, known, ack.home, now_us);
                 home.hear_ack(world, ack.home, now_us, ack.bytes());
                 home.reconsider_nap(world, ack.home, now_us);
             },
@@ -268,13 +187,13 @@ impl Shard {
     fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.notices.take(now_us, most)?;
         let known = &mut self.down.known.reader();
-        visit(
+        visit_all(
             &mut self.homes,
             &mut self.world,
-            due,
-            (|frame| frame.home, Footprint::All),
+            known,
+            (due, |frame| frame.home),
+            (true_monotonic_us, |home, _, _| home.prefetch_contacts()),
             |home, world, frame, now_us| {
-                home.catch_up(world, known, frame.home, now_us);
                 home.hear_notice(world, frame.home, now_us, frame.bytes());
             },
         );
