@@ -1,7 +1,5 @@
 //! The scenario's clock and true frequency, as one shard sees them.
 
-use std::ops::RangeInclusive;
-
 use nordlicht_record::{Law, Truth};
 use nordlicht_scenario::{Draws, Grid, Meter, MeterKind, NOMINAL_HZ, Scenario, Shape, Step, Zone};
 use nordlicht_wire::RegionId;
@@ -34,28 +32,9 @@ pub fn law(scenario: &Scenario, region: RegionId) -> Law {
     Law { deadband_mhz, full_mhz }
 }
 
-/// See [`TrueGrid::level`].
-pub struct Level<'a> {
-    meters: &'a [MeterKind],
-    /// The start of its first millisecond, and that one's number.
-    first: (u64, i64),
-    hz: f64,
-}
-
-impl Level<'_> {
-    #[inline(always)]
-    pub fn shows_mhz(&self, at_us: u64, (kind, draws): (u8, Draws)) -> u16 {
-        let meter = Meter { kind: self.meters[usize::from(kind)], draws };
-        let ms = self.first.1 + i64::from((at_us - self.first.0) as u32 / 1000);
-        meter.show(*meter.span(ms).end(), self.hz)
-    }
-}
-
 pub struct TrueGrid {
     grid: Grid,
     meters: Vec<MeterKind>,
-    /// The most of any of them.
-    settling_ms: i64,
     duration_us: u64,
     endless: bool,
     pub has_island: bool,
@@ -82,7 +61,6 @@ impl TrueGrid {
             grid: scenario.grid.clone(),
             duration_us: ((scenario.duration_s * 1e6).round() as u64).max(1),
             meters: scenario.fleet.meters.iter().map(|&(_, kind)| kind).collect(),
-            settling_ms: settling_ms.unwrap_or(0) as i64,
             endless,
             has_island: scenario.grid.entries.iter().any(|entry| matches!(entry.shape, Shape::Island { .. })),
             zero_us: u64::MAX,
@@ -118,7 +96,10 @@ impl TrueGrid {
     #[inline(always)]
     pub fn measure(&mut self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> (f32, u16) {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
-        let ms = self.ms_of(at_us);
+        // Until time 0 is known, it lies far ahead.
+        const BIAS_MS: u64 = 1 << 51;
+        let ms = (at_us + 1000 * BIAS_MS - self.zero_us.min(1 << 60)) / 1000;
+        let ms = ms as i64 - BIAS_MS as i64;
         let (span, past) = (meter.span(ms), &self.past[usize::from(zone)]);
         let (hz, mean_hz) = if past.level_from_ms <= *span.start() && ms < past.next_ms {
             (past.last_hz, past.last_hz)
@@ -127,29 +108,6 @@ impl TrueGrid {
             (self.mean_hz(zone, ms, ms), self.mean_hz(zone, *span.start(), *span.end()))
         };
         (hz as f32, meter.show(*span.end(), mean_hz))
-    }
-
-    /// The scenario's millisecond. Until time 0 is known, that lies far ahead.
-    #[inline(always)]
-    fn ms_of(&self, at_us: u64) -> i64 {
-        const BIAS_MS: u64 = 1 << 51;
-        ((at_us + 1000 * BIAS_MS - self.zero_us.min(1 << 60)) / 1000) as i64 - BIAS_MS as i64
-    }
-
-    /// What [`Self::measure`] would show at these times, in a zone whose frequency has been level for long enough.
-    #[inline(always)]
-    pub fn level(&mut self, zone: Zone, times_us: RangeInclusive<u64>) -> Option<Level<'_>> {
-        let (first_ms, last_ms) = (self.ms_of(*times_us.start()), self.ms_of(*times_us.end()));
-        if last_ms >= self.past[usize::from(zone)].next_ms {
-            self.extend(zone, last_ms);
-        }
-        let Past { level_from_ms, last_hz, .. } = self.past[usize::from(zone)];
-        let first_us = self.zero_us.min(1 << 60).wrapping_add_signed(1000 * first_ms);
-        (level_from_ms <= first_ms - self.settling_ms).then_some(Level {
-            meters: &self.meters,
-            first: (first_us, first_ms),
-            hz: last_hz,
-        })
     }
 
     #[inline(never)]

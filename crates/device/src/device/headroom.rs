@@ -63,7 +63,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         contacts.greeter.baseline_w.take_if(|told_w| has_changed(*told_w, claim.baseline_w));
         self.edition = contacts.reporter.edition;
         if contacts.reporter.is_outdated(&claim) {
-            let wait = contacts.reporter.next_change.ms_since(now).div_ceil(nordlicht_wire::WINDOW_MS);
+            let wait = contacts
+                .reporter
+                .next_change
+                .ms_since(self.schedule.next_leading())
+                .div_ceil(nordlicht_wire::WINDOW_MS);
             (self.edition, self.report_in) = (0, self.report_in.min(wait as u8));
         }
         if self.has_news() || self.contacts().greeter.owes_baseline(false) {

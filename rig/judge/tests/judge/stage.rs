@@ -200,16 +200,9 @@ impl Stage {
                 if ms < DURATION_MS && ms.rem_euclid(200) == i64::from(phase_ms(seat)) {
                     let reading = reading(seat, ms, following);
                     let arrives_us = (!offline).then_some(now_us + 4000);
-                    let (scheduled_us, true_power_w) = (now_us, 1000);
-                    recorder.sampled(&[Sample {
-                        device: device as u32,
-                        reading,
-                        scheduled_us,
-                        now_us,
-                        honest,
-                        arrives_us,
-                        true_power_w,
-                    }]);
+                    let sample =
+                        Sample { scheduled_us: now_us, now_us, honest, arrives_us, true_power_w: 1000 };
+                    recorder.sampled(device, &reading, sample);
                     if self.devices_check && apart && seat.feeder == 0 {
                         recorder.acts(device, now_us, 0);
                     }

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Reading, RegionId, WINDOW_MS, Window};
 
+use super::Recorder;
 use super::windows::Sampled;
-use super::{Recorder, Watch};
 use crate::devices::{Heard, Meters};
 use crate::{MILLISECOND, Micros, Tally};
 
@@ -16,11 +16,8 @@ use crate::{MILLISECOND, Micros, Tally};
 const SILENCE: Micros = 250 * MILLISECOND;
 const _: () = assert!(Meters::STEP <= SILENCE);
 
-/// A reading that a device took. Its state must say truly whether the device is following a command.
 #[derive(Clone, Copy)]
 pub struct Sample {
-    pub device: u32,
-    pub reading: Reading,
     pub scheduled_us: u64,
     pub now_us: u64,
     /// False if the meter is stuck or its frames are garbled.
@@ -47,80 +44,48 @@ pub(super) struct Run {
     eighths: [u32; 2],
 }
 
-impl Run {
-    #[inline(always)]
-    fn takes(
-        &self,
-        watch: &Watch,
-        Sample { reading: Reading { head, .. }, scheduled_us, .. }: &Sample,
-    ) -> bool {
-        self.feeders == (watch.feeder, head.seat.feeder)
-            && head.time_ms.wrapping_sub(self.window_ms) < WINDOW_MS
-            && self.times.contains(&(*scheduled_us as Micros))
-    }
-}
-
 impl Recorder {
-    pub fn sampled(&mut self, mut samples: &[Sample]) {
-        while let Some(first) = samples.first() {
-            let (device, at, Reading { head, values }) =
-                (first.device as usize, first.scheduled_us as Micros, first.reading);
-            self.observe(device, at, values.state.holds_command());
-            let watch = &self.watches[device];
-            if !self.run.takes(watch, first) {
-                self.begin_run((watch.feeder, head.seat.feeder), watch.region, head.window(), at);
-            }
-            samples = self.add_to_run(samples);
-        }
-    }
-
-    /// Returns the rest, from the first sample that the run doesn't take, or that shows a reversion.
+    /// A device took a reading. Its state must say truly whether the device is following a command.
     #[inline(always)]
-    fn add_to_run<'a>(&mut self, mut samples: &'a [Sample]) -> &'a [Sample] {
-        let Self { run, watches, clocks, commands, readings, steps, lag, zero, .. } = self;
-        let (watches, zero) = (&watches[..], *zero);
-        let clocks = &mut clocks[..watches.len()];
-        while let [sample, rest @ ..] = samples {
-            let (device, at, reading) =
-                (sample.device as usize, sample.scheduled_us as Micros, &sample.reading);
-            let (watch, state, eighths) =
-                (&watches[device], reading.values.state, reading.head.interval.eighths());
-            if !run.takes(watch, sample) || watch.obedience.following && !state.holds_command() {
-                break;
-            }
-            samples = rest;
-            if state.holds_command() {
-                commands.followed(watch, at);
-            }
-            readings.sampled += u64::from(clocks[device].sampled(reading.head.time_ms, at, zero));
+    pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
+        let (at, Reading { head, values }) = (sample.scheduled_us as Micros, *reading);
+        self.observe(device, at, values.state.holds_command());
+        let (run, feeders) = (&self.run, (self.watches[device].feeder, head.seat.feeder));
+        if !(run.feeders == feeders
+            && head.time_ms.wrapping_sub(run.window_ms) < WINDOW_MS
+            && run.times.contains(&at))
+        {
+            self.begin_run(feeders, self.watches[device].region, head.window(), at);
+        }
+        let Self { run, watches, clocks, readings, steps, lag, zero, .. } = self;
+        let (watch, sums, offset_ms) = (&watches[device], &mut run.sums, head.time_ms - run.window_ms);
+        readings.sampled += u64::from(clocks[device].sampled(head.time_ms, at, *zero));
 
-            let (sums, offset_ms) = (&mut run.sums, reading.head.time_ms - run.window_ms);
-            sums.tally += Tally::of_reading(reading, offset_ms as u8);
-            sums.start_sum += at - offset_ms as Micros * MILLISECOND;
-            sums.load_watt_eighths += i64::from(sample.true_power_w) * i64::from(eighths);
-            let battery = watch.owed() & (state.class() == Class::Battery);
-            sums.batteries += u32::from(battery);
-            if [FULL_ACTIVATION, -FULL_ACTIVATION].contains(&watch.obedience.order) {
-                let is_up = watch.obedience.order > 0;
-                let full = if is_up { &mut sums.batteries_full_up } else { &mut sums.batteries_full_down };
-                *full += u32::from(battery & state.holds_command());
-            }
+        let interval = head.interval;
+        sums.tally += Tally::of_reading(reading, offset_ms as u8);
+        sums.start_sum += at - offset_ms as Micros * MILLISECOND;
+        sums.load_watt_eighths += i64::from(sample.true_power_w) * i64::from(interval.eighths());
+        let battery = watch.owed() & (values.state.class() == Class::Battery);
+        sums.batteries += u32::from(battery);
+        if watch.obedience.order.unsigned_abs() == FULL_ACTIVATION as u16 {
+            let is_up = watch.obedience.order > 0;
+            let full = if is_up { &mut sums.batteries_full_up } else { &mut sums.batteries_full_down };
+            *full += u32::from(battery & values.state.holds_command());
+        }
 
-            let sound = sample.honest && !watch.apart;
-            if sound {
-                steps.sampled(run.region, at, sample.arrives_us.map(|at| at as Micros));
-            }
-            if sample.arrives_us.is_some() {
-                run.heard = (run.heard.0.min(at), run.heard.1.max(at));
-                if reading.values.is_valid() {
-                    run.eighths[usize::from(!sound)] += u32::from(eighths);
-                }
-            }
-            if at >= zero {
-                lag.add(sample.now_us as Micros - at, 1);
+        let sound = sample.honest && !watch.apart;
+        if sound {
+            steps.sampled(run.region, at, sample.arrives_us.map(|at| at as Micros));
+        }
+        if sample.arrives_us.is_some() {
+            run.heard = (run.heard.0.min(at), run.heard.1.max(at));
+            if values.is_valid() {
+                run.eighths[usize::from(!sound)] += u32::from(interval.eighths());
             }
         }
-        samples
+        if at >= *zero {
+            lag.add(sample.now_us as Micros - at, 1);
+        }
     }
 
     #[cold]
@@ -204,15 +169,13 @@ mod tests {
                 values: Values::new(bits as i32 >> 20, mhz, State((bits >> 14) as u8 & 3)),
             };
             let sample = Sample {
-                device,
-                reading,
                 scheduled_us,
                 now_us: scheduled_us + u64::from(bits >> 22),
                 honest: !one_in_8(16),
                 arrives_us: (!one_in_8(19)).then_some(scheduled_us + u64::from(bits >> 18)),
                 true_power_w: bits as i32 >> 19,
             };
-            recorder.sampled(&[sample]);
+            recorder.sampled(device as usize, &reading, sample);
             if !has_runs {
                 recorder.end_run();
             }

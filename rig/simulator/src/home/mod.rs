@@ -118,10 +118,10 @@ impl World {
     }
 
     #[inline(never)]
-    fn sampled(&mut self, sample: Sample) {
+    fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
         self.status.live.sampled += 1;
-        self.hold(sample.device, 1);
-        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(&[sample]));
+        self.hold(home, 1);
+        self.recorder.iter_mut().for_each(|recorder| recorder.sampled(home as usize, reading, sample));
     }
 
     #[cold]
@@ -359,24 +359,14 @@ impl Home {
         self.household.claimed_w = 0..0;
     }
 
-    /// For any `work` in which the device may state its baseline.
+    /// Call it before the device may state its baseline. Says whether the home is overloaded.
     #[inline(always)]
-    fn with_claim<T>(
-        &mut self,
-        world: &mut World,
-        index: u32,
-        now_us: u64,
-        work: impl FnOnce(&mut Self, &mut World) -> T,
-    ) -> T {
+    fn claim_overload(&mut self, world: &World, index: u32, now_us: u64) -> bool {
         let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
         if is_overloaded {
             self.update_claim(world, index, now_us);
         }
-        let outcome = work(self, world);
-        if is_overloaded {
-            self.note_claimed();
-        }
-        outcome
+        is_overloaded
     }
 
     #[inline(never)]

@@ -44,23 +44,12 @@ impl<'a> Homes<'a> {
     /// Starts to load all that a round touches of a home, which is far out of the cache by its next visit.
     #[inline(always)]
     pub fn fetch(&mut self, lines: &[Line], recorder: &Option<Recorder>, index: u32) {
-        self.fetch_home(index);
-        fetch_beside(lines, recorder, index);
-    }
-
-    #[inline(always)]
-    pub fn fetch_home(&mut self, index: u32) {
         prefetch_bytes(self.at(index), 0..size_of::<Home>());
-    }
-}
-
-/// Starts to load what is kept about a home outside it.
-#[inline(always)]
-pub fn fetch_beside(lines: &[Line], recorder: &Option<Recorder>, index: u32) {
-    prefetch_at(lines, index as usize);
-    if let Some(recorder) = recorder {
-        prefetch_at(recorder.states(), index as usize);
-        prefetch_at(recorder.clocks(), index as usize);
+        prefetch_at(lines, index as usize);
+        if let Some(recorder) = recorder {
+            prefetch_at(recorder.states(), index as usize);
+            prefetch_at(recorder.clocks(), index as usize);
+        }
     }
 }
 

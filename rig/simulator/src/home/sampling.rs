@@ -40,13 +40,11 @@ impl Home {
         }
         if early_us <= 0 {
             let times = Times { now_us: round.now_us, at_us, due_us: at_us.wrapping_add_signed(early_us) };
-            self.with_claim(
-                world,
-                index,
-                at_us,
-                #[inline(always)]
-                |home, world| home.sample(world, index, times, due),
-            );
+            let is_overloaded = self.claim_overload(world, index, at_us);
+            self.sample(world, index, times, due);
+            if is_overloaded {
+                self.note_claimed();
+            }
         }
         round.plan(self, world, index, at_us);
     }
@@ -113,16 +111,11 @@ impl Sampling<'_> {
         let honest =
             self.world.network.lines[self.index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
         let Self { times: Times { at_us: now_us, due_us: scheduled_us, .. }, true_power_w, .. } = *self;
-        let (device, reading) = (self.index, *reading);
-        self.world.sampled(Sample {
-            device,
+        self.world.sampled(
+            self.index,
             reading,
-            scheduled_us,
-            now_us,
-            honest,
-            arrives_us,
-            true_power_w,
-        });
+            Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
+        );
     }
 }
 

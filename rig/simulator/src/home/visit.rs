@@ -99,9 +99,8 @@ impl Home {
         }
         let planned = self.device.next_wake();
         let now = self.household.clock.read(now_us);
-        self.with_claim(world, index, now_us, |home, world| {
-            home.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None))
-        });
+        self.claim_overload(world, index, now_us);
+        self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));
         world.network.lines[index as usize].rank = self.device.rank();
         world.network.check_gateway(index, self.device.attachment().map(|(_, path)| path.server));
         if self.device.next_wake() != planned || world.network.naps.has(index) {
@@ -121,15 +120,9 @@ impl Home {
         for reading in self.device.unacked() {
             let at_us = self.household.appliance.at_us - 1000 * (newest.head.time_ms - reading.head.time_ms);
             let true_power_w = reading.values.power_w;
-            world.sampled(Sample {
-                device: index,
-                reading,
-                scheduled_us: at_us,
-                now_us: at_us,
-                honest: false,
-                arrives_us: None,
-                true_power_w,
-            });
+            let sample =
+                Sample { scheduled_us: at_us, now_us: at_us, honest: false, arrives_us: None, true_power_w };
+            world.sampled(index, &reading, sample);
         }
     }
 }

@@ -4,28 +4,18 @@ use nordlicht_wire::{Key, Reading};
 
 use super::bundling::leaves_us;
 use super::inflow::Lane;
-use super::{Line, Naps, Network, Trips};
+use super::{Line, Naps, Network, Trips, fault};
 use crate::wheel::{Tick, tick_after};
 
-/// The numbers of a concentrator that takes inflow, and of a gateway.
-#[derive(Clone, Copy)]
-pub struct Way(u16, u16);
-
-impl Way {
-    /// Whether a device's readings go this way, and are no news to the concentrator.
-    #[inline(always)]
-    pub fn takes(self, line: &Line) -> bool {
-        line.concentrator == self.0 && line.gateway() == Some(self.1) && line.is_heard()
-    }
-}
-
-/// It does what [`Network::send_reading`] and [`Network::nap`] would, for lines that its way takes and whose faults allow naps.
+/// It does what [`Network::send_reading`] and [`Network::nap`] would, for the lines that it [takes](Self::takes).
 #[must_use = "it must be closed"]
 pub struct Inlet<'a> {
     lines: &'a mut [Line],
     naps: &'a mut Naps,
     trips: &'a mut Trips,
     lane: &'a mut Lane,
+    /// The numbers of the concentrator and the gateway.
+    way: (u16, Option<u16>),
     first_home: u32,
     /// When bundles last left, and the earliest end of the naps that it has begun.
     swept: Tick,
@@ -36,20 +26,25 @@ pub struct Inlet<'a> {
 impl Network {
     /// That of a home's readings, if they flow into its concentrator undisturbed.
     #[inline(always)]
-    pub fn way(&self, home: u32) -> Option<Way> {
-        let line = &self.lines[home as usize];
-        self.exchange.concentrators.get(usize::from(line.concentrator)).filter(|it| it.takes_inflow())?;
-        Some(Way(line.concentrator, line.gateway()?))
-    }
-
-    #[inline(always)]
-    pub fn inlet(&mut self, Way(index, gateway): Way) -> Inlet<'_> {
+    pub fn inlet(&mut self, home: u32) -> Option<Inlet<'_>> {
         let Self { lines, naps, trips, exchange, .. } = self;
-        let concentrator = &mut exchange.concentrators[usize::from(index)];
+        let (index, gateway) = (lines[home as usize].concentrator, lines[home as usize].gateway()?);
+        let concentrator =
+            exchange.concentrators.get_mut(usize::from(index)).filter(|it| it.takes_inflow())?;
         let (first_home, swept) = (concentrator.directory.homes.start, concentrator.inflow.swept);
         let (lane, sweep_us) =
             (concentrator.inflow.lane(gateway), &mut exchange.sweep_us[usize::from(index)]);
-        Inlet { lines, naps, trips, lane, first_home, swept, shows: Tick::MAX, sweep_us }
+        Some(Inlet {
+            lines,
+            naps,
+            trips,
+            lane,
+            way: (index, Some(gateway)),
+            first_home,
+            swept,
+            shows: Tick::MAX,
+            sweep_us,
+        })
     }
 }
 
@@ -57,6 +52,13 @@ impl Inlet<'_> {
     #[inline(always)]
     pub fn lines(&self) -> &[Line] {
         self.lines
+    }
+
+    #[inline(always)]
+    pub fn takes(&self, line: &Line) -> bool {
+        (line.concentrator, line.gateway()) == self.way
+            && line.faults & fault::BARS_NAPS == 0
+            && line.is_heard()
     }
 
     /// Sends a reading that its device holds from now on, and returns when it will have crossed.

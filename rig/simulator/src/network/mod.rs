@@ -29,7 +29,6 @@ use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 pub use self::down::Downlinks;
 use self::down::Links;
-pub use self::inlet::Way;
 pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
 pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
