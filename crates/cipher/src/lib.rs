@@ -27,11 +27,46 @@ pub fn seal_all<const N: usize>(drafts: &mut [[u8; N]], keys: &[Key]) {
 /// Opens each frame under the key with its index. Both may be references. A forged frame's body is `None`.
 #[inline]
 pub fn open_all<const N: usize, const B: usize>(
-    frames: &[impl Borrow<[u8; N]> + Copy],
-    keys: &[impl Borrow<Key> + Copy],
+    frames: &[impl Borrow<[u8; N]>],
+    keys: &[impl Borrow<Key>],
     bodies: &mut [Option<[u8; B]>],
 ) {
     Cipher::fastest().open_all(frames, keys, bodies);
+}
+
+/// Opens the frames `0..count` of `opening`. Its methods become part of the cipher's loop.
+#[inline]
+pub fn open_each<const N: usize, const B: usize>(count: usize, opening: &mut impl Opening<N, B>) {
+    Cipher::fastest().open_each(count, opening);
+}
+
+/// Frames of `N` bytes with bodies of `B`, and what to do with those.
+pub trait Opening<const N: usize, const B: usize> {
+    /// It may be asked before [`Self::on_opened`] has had the three frames before, so that must change no key.
+    fn sealed(&self, index: usize) -> (&[u8; N], &Key);
+
+    /// It gets every frame once, in order. A forged frame's body is `None`.
+    fn on_opened(&mut self, index: usize, body: Option<&[u8; B]>);
+}
+
+struct Slices<'a, F, K, const B: usize> {
+    frames: &'a [F],
+    keys: &'a [K],
+    bodies: &'a mut [Option<[u8; B]>],
+}
+
+impl<F: Borrow<[u8; N]>, K: Borrow<Key>, const N: usize, const B: usize> Opening<N, B>
+    for Slices<'_, F, K, B>
+{
+    #[inline(always)]
+    fn sealed(&self, index: usize) -> (&[u8; N], &Key) {
+        (self.frames[index].borrow(), self.keys[index].borrow())
+    }
+
+    #[inline(always)]
+    fn on_opened(&mut self, index: usize, body: Option<&[u8; B]>) {
+        self.bodies[index] = body.copied();
+    }
 }
 
 /// A way to run the cipher that this processor has. All give the same bytes.
@@ -76,21 +111,28 @@ impl Cipher {
     /// See [`open_all`].
     pub fn open_all<const N: usize, const B: usize>(
         self,
-        frames: &[impl Borrow<[u8; N]> + Copy],
-        keys: &[impl Borrow<Key> + Copy],
+        frames: &[impl Borrow<[u8; N]>],
+        keys: &[impl Borrow<Key>],
         bodies: &mut [Option<[u8; B]>],
     ) {
-        const { assert!(0 < B && B <= MAX_BODY && N == HEADER + B + TAG) };
         assert!(frames.len() == keys.len() && frames.len() == bodies.len());
+        self.open_each(frames.len(), &mut Slices { frames, keys, bodies });
+    }
+
+    /// See [`open_each`].
+    #[inline]
+    pub fn open_each<const N: usize, const B: usize>(self, count: usize, opening: &mut impl Opening<N, B>) {
+        const { assert!(0 < B && B <= MAX_BODY && N == HEADER + B + TAG) };
         match self {
             #[cfg(target_arch = "x86_64")]
-            Self::FourKeys(token) => vectors::four::open_all(token, frames, keys, bodies),
+            Self::FourKeys(token) => vectors::four::open_each(token, count, opening),
             #[cfg(target_arch = "x86_64")]
-            Self::TwoKeys(token) => vectors::two::open_all(token, frames, keys, bodies),
+            Self::TwoKeys(token) => vectors::two::open_each(token, count, opening),
             Self::OneKey => {
-                for ((frame, key), body) in frames.iter().zip(keys).zip(bodies) {
-                    let mut plain = [0; B];
-                    *body = open_body(key.borrow(), frame.borrow(), &mut plain).ok().map(|()| plain);
+                for index in 0..count {
+                    let ((frame, key), mut body) = (opening.sealed(index), [0; B]);
+                    let is_authentic = open_body(key, frame, &mut body).is_ok();
+                    opening.on_opened(index, is_authentic.then_some(&body));
                 }
             }
         }

@@ -8,9 +8,11 @@ use archmage::intrinsics::x86_64::*;
 use archmage::{X64V3CryptoToken, X64V4xToken, arcane, rite};
 use nordlicht_wire::{HEADER, Key, TAG};
 
-use crate::MAX_BODY;
+use crate::{MAX_BODY, Opening};
 
 const BLOCK: usize = 16;
+/// So many frames are opened before any is passed on. With more, a caller's hints for memory would come in bursts.
+const GROUP: usize = 4;
 
 /// The cipher's two constants: the Fibonacci numbers modulo 256.
 const FIBONACCI: [u8; 2 * BLOCK] = {
@@ -132,22 +134,37 @@ macro_rules! cipher {
         }
 
         #[arcane]
-        fn open_groups<const N: usize, const B: usize>(
+        pub fn open_each<const N: usize, const B: usize>(
             token: $Token,
-            frames: &[[impl Borrow<[u8; N]>; KEYS]],
-            keys: &[[impl Borrow<Key>; KEYS]],
-            bodies: &mut [[Option<[u8; B]>; KEYS]],
+            count: usize,
+            opening: &mut impl Opening<N, B>,
         ) {
-            for ((frames, keys), bodies) in frames.iter().zip(keys).zip(bodies) {
-                let [low, high, tags] = run::<N, true>(token, frames, keys);
-                let (low, high) = (split(token, low), split(token, high));
-                let differences = split(token, $xor(tags, gather(token, frames, N - TAG)));
-                for (place, body) in bodies.iter_mut().enumerate() {
-                    let mut plain = [0; MAX_BODY];
-                    _mm_storeu_si128(block_mut(&mut plain, 0), low[place]);
-                    _mm_storeu_si128(block_mut(&mut plain, BLOCK), high[place]);
-                    let is_authentic = _mm_testz_si128(differences[place], differences[place]) != 0;
-                    *body = plain.first_chunk().copied().filter(|_| is_authentic);
+            let (mut bodies, mut are_authentic) = ([[0; MAX_BODY]; GROUP], [false; GROUP]);
+            for first in (0..count).step_by(GROUP) {
+                let len = GROUP.min(count - first);
+                for part in (0..GROUP).step_by(KEYS).take_while(|part| *part < len) {
+                    let (frame, key) = opening.sealed(first + part);
+                    let (mut frames, mut keys) = ([frame; KEYS], [key; KEYS]);
+                    for place in 1..KEYS {
+                        (frames[place], keys[place]) = opening.sealed(first + (part + place).min(len - 1));
+                    }
+                    let [low, high, tags] = run::<N, true>(token, &frames, &keys);
+                    let (low, high) = (split(token, low), split(token, high));
+                    let differences = split(token, $xor(tags, gather::<N>(token, &frames, N - TAG)));
+                    for place in 0..KEYS {
+                        _mm_storeu_si128(block_mut(&mut bodies[part + place], 0), low[place]);
+                        if B > BLOCK {
+                            _mm_storeu_si128(block_mut(&mut bodies[part + place], BLOCK), high[place]);
+                        }
+                        are_authentic[part + place] =
+                            _mm_testz_si128(differences[place], differences[place]) != 0;
+                    }
+                }
+                for place in 0..len {
+                    opening.on_opened(
+                        first + place,
+                        bodies[place].first_chunk().filter(|_| are_authentic[place]),
+                    );
                 }
             }
         }
@@ -159,22 +176,6 @@ macro_rules! cipher {
                 let mut last = padded(rest);
                 seal_groups(token, &mut last, &padded(rest_keys));
                 rest.copy_from_slice(&last[0][..rest.len()]);
-            }
-        }
-
-        pub fn open_all<const N: usize, const B: usize>(
-            token: $Token,
-            frames: &[impl Borrow<[u8; N]> + Copy],
-            keys: &[impl Borrow<Key> + Copy],
-            bodies: &mut [Option<[u8; B]>],
-        ) {
-            let ((groups, rest), (keys, rest_keys)) = (frames.as_chunks(), keys.as_chunks());
-            let (bodies, rest_bodies) = bodies.as_chunks_mut();
-            open_groups(token, groups, keys, bodies);
-            if !rest.is_empty() {
-                let mut last = [[None; KEYS]];
-                open_groups(token, &padded(rest), &padded(rest_keys), &mut last);
-                rest_bodies.copy_from_slice(&last[0][..rest.len()]);
             }
         }
     };

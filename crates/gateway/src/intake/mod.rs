@@ -50,7 +50,7 @@ use crate::live::headroom::Headrooms;
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
 /// A seat is loaded from memory while this many frames before it are opened.
-const LOOK_AHEAD: usize = 16;
+const LOOK_AHEAD: usize = 12;
 
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]

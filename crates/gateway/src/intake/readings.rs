@@ -5,12 +5,15 @@
 
 use std::ops::Range;
 
+use nordlicht_cipher::Opening;
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
-use nordlicht_wire::{Batch, HEADER, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS};
+use nordlicht_wire::{
+    Batch, HEADER, Key, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS,
+};
 
 use super::sieve::{Frame, Fresh, Sieve, head};
-use super::slot::Known;
+use super::slot::{Known, Slot};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Sort, Wanted, shed};
@@ -18,8 +21,6 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
-/// So many frames are opened together. Their seats are loaded while earlier groups are taken.
-const GROUP: usize = 16;
 
 /// A run while it is taken.
 pub(super) struct Taking<'a> {
@@ -37,6 +38,33 @@ pub(super) struct Taking<'a> {
 impl<'a> Taking<'a> {
     pub fn of_old(admission: Admission<'a>, sender: Sender) -> Self {
         Self { admission, usual_ms: 0..0, source: 0, sender, is_answered: false, has_waited: true }
+    }
+}
+
+/// A slot while a train's `fresh` frames are opened for it.
+struct Filling<'a, 'b> {
+    frames: &'a [Frame],
+    fresh: &'a [Fresh],
+    unusual: &'a mut Vec<u16>,
+    slot: &'a mut Slot<'b>,
+}
+
+impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_> {
+    #[inline(always)]
+    fn sealed(&self, index: usize) -> (&Frame, &Key) {
+        let Fresh { sample, place } = self.fresh[index];
+        (&self.frames[usize::from(place)], self.slot.key(sample.seat))
+    }
+
+    #[inline(always)]
+    fn on_opened(&mut self, index: usize, body: Option<&[u8; Reading::BODY]>) {
+        if let Some(later) = self.fresh.get(index + LOOK_AHEAD) {
+            self.slot.warm(later.sample.seat);
+        }
+        let Fresh { sample, place } = self.fresh[index];
+        if !body.and_then(Reading::valid_values_in).is_some_and(|it| self.slot.accept_valid(sample, it)) {
+            self.unusual.push(place);
+        }
     }
 }
 
@@ -213,27 +241,10 @@ impl Intake {
         taking: &Taking<'_>,
         context: &mut Context<'_>,
     ) -> bool {
-        let frame_of = |fresh: &Fresh| &frames[usize::from(fresh.place)];
-        let first = (&head(frame_of(&fresh[0])), Known::UsualTime);
+        let first = (&head(&frames[usize::from(fresh[0].place)]), Known::UsualTime);
         let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
-            let (soon, later) = fresh.split_at(fresh.len().min(LOOK_AHEAD + GROUP));
-            soon.iter().for_each(|it| slot.warm(it.sample.seat));
-            let (mut later, mut bodies) = (later.iter(), [None; GROUP]);
-            for group in fresh.chunks(GROUP) {
-                let (mut sealed, mut keys) = ([frame_of(&group[0]); GROUP], [slot.key(0); GROUP]);
-                for ((fresh, frame), key) in group.iter().zip(&mut sealed).zip(&mut keys) {
-                    (*frame, *key) = (frame_of(fresh), slot.key(fresh.sample.seat));
-                }
-                let count = group.len();
-                nordlicht_cipher::open_all(&sealed[..count], &keys[..count], &mut bodies[..count]);
-                for (fresh, body) in group.iter().zip(&bodies) {
-                    later.next().inspect(|it| slot.warm(it.sample.seat));
-                    let values = body.as_ref().and_then(Reading::valid_values_in);
-                    if !values.is_some_and(|values| slot.accept_valid(fresh.sample, values)) {
-                        unusual.push(fresh.place);
-                    }
-                }
-            }
+            fresh.iter().take(LOOK_AHEAD).for_each(|it| slot.warm(it.sample.seat));
+            nordlicht_cipher::open_each(fresh.len(), &mut Filling { frames, fresh, unusual, slot });
         });
         context.worker.counters.frames_opened += taken.unwrap_or(0) as u64;
         taken.is_some()

@@ -107,11 +107,8 @@ impl Slot<'_> {
     }
 
     /// Any key will do for a seat that doesn't exist, since its readings are not accepted.
-    ///
-    /// It also loads the rest of the seat. A processor drops some hints, and would then wait for one seat after another.
     #[inline(always)]
     pub fn key(&self, seat: SeatId) -> &Key {
-        std::hint::black_box(self.latest.get(seat as usize).is_some_and(Latest::has_reading));
         self.seat_states.get(seat as usize).map_or(&Key([0; _]), |it| &it.key)
     }
 
@@ -136,7 +133,7 @@ impl Slot<'_> {
 
         self.claims.claim(seat);
         let row = Row { window, seat, offset_ms, interval, values };
-        prefetch_at(&self.cells, self.cells.len() + 2 * LOOK_AHEAD);
+        prefetch_at(&self.cells, self.cells.len() + LOOK_AHEAD);
         self.cells.push(row.into());
         let head = ReadingHead { time_ms: self.window_ms + u64::from(offset_ms), report, ..first };
         self.paired.set(self.count, self.latest[seat as usize].on_reading(&head, &values, self.latest_ms));
