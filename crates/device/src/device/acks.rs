@@ -95,18 +95,33 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     ) -> Option<u64> {
         let covers = |window, slot| summary.covers(window, slot);
         let first = stretch.windows().start;
-        let held =
-            self.covered(first..first.plus((u32::BITS - summary.windows.leading_zeros()).into()), covers);
+        let windows = first..first.plus((u32::BITS - summary.windows.leading_zeros()).into());
+        let is_of_gone = settled_ms.is_some() && self.gone.is_of(stretch);
+        // Behind a lost reading lie many settled ones, whose prints would then be worked out for nothing.
+        if !is_of_gone && !self.awaits_any(windows.clone(), covers) {
+            return None;
+        }
+        let held = self.covered(windows, covers);
         let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
         if held.news > 0 {
             let is_own = beyond == self.gone.of(stretch);
             return if is_own { self.settle(now, held.places, covers, Verdict::Saved, note) } else { None };
         }
         // This is how it learns of the readings from before its boot, and of any that it gave up on.
-        if settled_ms.is_some() && self.gone.is_of(stretch) {
+        if is_of_gone {
             self.gone.fingerprint = beyond;
         }
         None
+    }
+
+    /// Whether any covered reading of these windows has no verdict.
+    #[inline(always)]
+    fn awaits_any(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> bool {
+        let places = first_from(&self.backlog, windows.start.start_ms())..self.backlog.count();
+        let mut held = places
+            .map(|index| self.backlog.at(index))
+            .take_while(|held| held.time_ms() < windows.end.start_ms());
+        held.any(|held| !held.is_settled() && covers(held.window(), held.slot()))
     }
 
     #[inline(always)]

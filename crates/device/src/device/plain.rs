@@ -4,7 +4,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Reading, State, Values};
+use nordlicht_wire::{HORIZON_WINDOWS, Reading, State, Values, WINDOW_MS};
 
 use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS, Way};
 use crate::schedule::Slot;
@@ -65,12 +65,20 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         is_plain.then_some(PlainWake { device: self, slot, due: now, quiet_until })
     }
 
-    /// Whether its acks come in time and in order.
+    /// Whether its acks come in time, and it has nothing to resend or to forget.
     #[inline(always)]
     fn is_answered(&self, now: DeviceTime, slot: &Slot) -> bool {
         self.backlog.count() == 0
             || !self.overtaken
                 && now < self.last_ack.plus_ms(ACK_SILENCE_MS)
                 && slot.time_ms < self.backlog.at(0).time_ms() + ACK_SILENCE_MS
+            || self.only_awaits_credit(now, *slot)
+    }
+
+    #[cold]
+    fn only_awaits_credit(&self, now: DeviceTime, slot: Slot) -> bool {
+        self.awaits_credit(now, &slot)
+            && slot.time_ms <= self.backlog.at(0).time_ms() + HORIZON_WINDOWS * WINDOW_MS
+            && !self.is_unheard(slot.time_ms, ACK_SILENCE_MS)
     }
 }

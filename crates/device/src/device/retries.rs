@@ -29,6 +29,9 @@ pub const LONGEST_FRAME: usize = Batch::len(BATCH);
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
     pub(super) fn retry(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
+        if self.awaits_credit(now, slot) {
+            return;
+        }
         // After the clock was set back, readings wait until their time has come again.
         let count = first_from(&self.backlog, slot.time_ms + MAX_AHEAD_MS);
         let Some(newest) = count.checked_sub(1) else { return };
@@ -67,6 +70,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 self.resend(0..start, is_lost, left, now, host);
             }
         }
+    }
+
+    /// Whether its new readings are acked, and its gateway wants no old ones yet. That can last long, so it must cost little.
+    #[inline(always)]
+    pub(super) fn awaits_credit(&self, now: DeviceTime, slot: &Slot) -> bool {
+        let is_recent = |newest: &Held| slot.time_ms.wrapping_sub(newest.time_ms()) < u64::from(RESEND_MS);
+        self.credit == Credit(0)
+            && now < self.last_ack.plus_ms(ACK_SILENCE_MS)
+            && self.schedule.is_unused(slot)
+            && self.backlog.count().checked_sub(1).is_some_and(|newest| is_recent(self.backlog.at(newest)))
     }
 
     /// The place of the oldest lost reading before `end`, unless its stretch has several readings in a window.

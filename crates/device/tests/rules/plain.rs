@@ -9,6 +9,7 @@ fn play(steps: &[(u8, u8)], plain_wakes: Option<usize>) -> Bench {
     let mut bench = Bench::served(SEAT, 40);
     bench.plain_wakes = plain_wakes;
     let (mut acks_from, mut commands_from, mut allows_batches) = (0, 0, false);
+    let (mut credit, mut lost_ms) = (Credit::whole(1), None);
     for (window, &(change, bits)) in (0..).zip(steps) {
         match change {
             0 => acks_from = window + u32::from(bits % 10),
@@ -27,16 +28,20 @@ fn play(steps: &[(u8, u8)], plain_wakes: Option<usize>) -> Bench {
             13 => bench.wires.next_values = Some(Values::new(7, 50_000, State(bits))),
             14 => allows_batches = bits % 4 == 0,
             15 => bench.head.hold_ms = if bits % 4 == 0 { 150 } else { u16::MAX },
+            17 => (credit, lost_ms) = (Credit(0), bench.device.unacked().next().map(|it| it.head.time_ms)),
+            18 | 19 => (credit, lost_ms) = (Credit::whole(1), None),
             _ => {}
         }
         if window >= commands_from {
             bench.obeys_next();
         }
-        let unacked = Vec::from_iter(bench.device.unacked().filter(|_| window >= acks_from));
+        let unacked = Vec::from_iter(
+            bench.device.unacked().filter(|it| window >= acks_from && Some(it.head.time_ms) != lost_ms),
+        );
         // The newest may be on their way, and the oldest lost.
         for reading in unacked.iter().rev().skip(usize::from(bits % 3)).rev().skip(usize::from(change == 16))
         {
-            let ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, Credit::whole(1));
+            let ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, credit);
             bench.receive(&Ack { allows_batches, ..ack }.seal(&TELEMETRY, 0));
         }
         bench.run_ms(200);
@@ -59,6 +64,12 @@ fn a_served_device_wakes_plainly_at_any_interval() {
         let steps = Vec::from_iter([(3, bits)].into_iter().chain([(99, 1); 100]));
         assert!(play(&steps, Some(0)).plain_wakes > Some(94 << bits), "{bits}");
     }
+}
+
+#[test]
+fn a_device_that_awaits_credit_for_a_lost_reading_wakes_plainly() {
+    let bench = play(&Vec::from_iter([(99, 1), (17, 1)].into_iter().chain([(99, 1); 100])), Some(0));
+    assert!(bench.device.backlog().len() > 100 && bench.plain_wakes > Some(94), "{:?}", bench.plain_wakes);
 }
 
 #[test]
