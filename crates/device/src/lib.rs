@@ -27,7 +27,7 @@ mod time;
 
 pub use backlog::{Backlog, Held};
 pub use command_keys::{CommandKeys, Withdrawn};
-pub use device::{Contacts, Device, LONGEST_FRAME, PlainWake, Provision, Reported};
+pub use device::{Chores, Contacts, Device, LONGEST_FRAME, PlainWake, Provision, Reported};
 pub use fallback::{Fallback, Lane};
 pub use host::{Event, Host, NewKeys, Path};
 pub use orders::{Ignored, Order};

@@ -26,19 +26,27 @@ const DOUBTS: u32 = 5;
 /// A seat that gets no verdict for this long may be one that a restore has undone.
 const STRANDED_MS: u64 = 10_000;
 
+impl Contacts {
+    /// Whether the device has something to tell its relays if its acks stop. Otherwise that is no cause to hurry.
+    pub(super) fn has_tidings(&self) -> bool {
+        self.greeter.baseline_w.is_none() || self.claim.meter != Meter::Quick
+    }
+}
+
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Looks for a gateway or a relay, when one has gone silent or a greeting may be due.
     #[cold]
     pub(super) fn seek(&mut self, now: DeviceTime, window: Window, host: &mut impl Host) {
         let is_owner_silent = || now.ms_since(self.contacts().moved) >= ACK_SILENCE_MS;
-        if self.schedule.synced && self.lacks_acks(now) && is_owner_silent() && window.0.is_multiple_of(2) {
+        if self.schedule.synced && self.may_join(now, window) && is_owner_silent() {
             self.join(self.contacts().fallback, Servers::Gateways, host);
         }
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
-        let Contacts { greeter, claim, .. } = self.contacts();
-        // A lack of acks alone is no cause to hurry, unless the device has something to tell.
-        let may_hurry = greeter.baseline_w.is_none() || claim.meter != Meter::Quick;
-        if now < self.greet_at.min(silent_from) && !may_hurry && unhurried_turn(self.seat, window) != window {
+        debug_assert_eq!(self.has_tidings, self.contacts().has_tidings());
+        if now < self.greet_at.min(silent_from)
+            && !self.has_tidings
+            && unhurried_turn(self.seat, window) != window
+        {
             return;
         }
         let situation = self.situation(now);
@@ -64,7 +72,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    fn lacks_acks(&self, now: DeviceTime) -> bool {
+    #[inline]
+    pub(super) fn may_join(&self, now: DeviceTime, window: Window) -> bool {
+        self.lacks_acks(now) && window.0.is_multiple_of(2)
+    }
+
+    #[inline]
+    pub(super) fn lacks_acks(&self, now: DeviceTime) -> bool {
         now.ms_since(self.last_ack) >= ACK_SILENCE_MS
     }
 
@@ -202,6 +216,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let (missed, attempt) = (greeter.missed(), greeter.attempt(now, &situation));
         self.orders.on_claimed(attempt.worth, &mut standing.tickets);
+        self.has_tidings = self.contacts().has_tidings();
         let Contacts { id, greeter, relays, control_key, reporter, claim, .. } = self.contacts();
         for relay in (0..2).filter(|relay| attempt.awaited & 1 << relay != 0) {
             let hello = Hello {

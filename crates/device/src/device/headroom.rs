@@ -61,7 +61,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.orders.set_headroom(claim.class, [claim.up_w, claim.down_w], &mut contacts.standing);
         contacts.claim = claim;
         contacts.greeter.baseline_w.take_if(|told_w| has_changed(*told_w, claim.baseline_w));
-        self.edition = contacts.reporter.edition;
+        (self.edition, self.has_tidings) = (contacts.reporter.edition, contacts.has_tidings());
         if contacts.reporter.is_outdated(&claim) {
             let wait = contacts
                 .reporter

@@ -19,7 +19,7 @@ use nordlicht_wire::{
 };
 
 use self::bypass::Way;
-pub use self::plain::{PlainWake, Reported};
+pub use self::plain::{Chores, PlainWake, Reported};
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
 use crate::orders::{Orders, Standing, Switched};
@@ -104,6 +104,8 @@ pub struct Device<B, C = Contacts> {
     /// A device votes from its first reading on, so that no command rests on devices that have yet to report.
     has_read: bool,
     credit: Credit,
+    /// See [`Contacts::has_tidings`]. A copy lies here so that a device whose acks are late needs no look at its contacts.
+    has_tidings: bool,
     batcher: batches::Batcher,
     boot: u32,
     telemetry_key: Key,
@@ -174,6 +176,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             rank: u8::MAX,
             edition: 0,
             has_read: false,
+            has_tidings: false,
             credit: Credit::whole(1),
             bundled: provision.has_concentrator,
             overtaken: false,
@@ -271,7 +274,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.schedule.may_sample(&slot) {
             self.sample(now, &slot, host);
         }
-        let unacked = now.ms_since(self.last_ack) >= ACK_SILENCE_MS;
+        self.do_chores(Chores { now, slot }, host);
+    }
+
+    /// The end of [`Self::wake`].
+    #[inline(always)]
+    pub fn do_chores(&mut self, Chores { now, slot }: Chores, host: &mut impl Host) {
+        let unacked = self.lacks_acks(now);
         self.batcher.is_on &= !unacked;
         if self.batcher.unsent > 0 {
             self.tend_batch(now, &slot, host);

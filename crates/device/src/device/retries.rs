@@ -29,7 +29,7 @@ pub const LONGEST_FRAME: usize = Batch::len(BATCH);
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
     pub(super) fn retry(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
-        if self.awaits_credit(now, slot) {
+        if self.surely_resends_nothing(now, slot) {
             return;
         }
         // After the clock was set back, readings wait until their time has come again.
@@ -72,14 +72,19 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    /// Whether its new readings are acked, and its gateway wants no old ones yet. That can last long, so it must cost little.
+    /// Whether it goes on sampling, and waits for acks or for credit. A whole fleet may do so for long, so it must cost little.
     #[inline(always)]
-    pub(super) fn awaits_credit(&self, now: DeviceTime, slot: &Slot) -> bool {
+    pub(super) fn surely_resends_nothing(&self, now: DeviceTime, slot: &Slot) -> bool {
+        let mut newest_first = (0..self.backlog.count()).rev().map(|index| self.backlog.at(index));
         let is_recent = |newest: &Held| slot.time_ms.wrapping_sub(newest.time_ms()) < u64::from(RESEND_MS);
-        self.credit == Credit(0)
-            && now < self.last_ack.plus_ms(ACK_SILENCE_MS)
-            && self.schedule.is_unused(slot)
-            && self.backlog.count().checked_sub(1).is_some_and(|newest| is_recent(self.backlog.at(newest)))
+        self.schedule.is_unused(slot)
+            && newest_first.clone().next().is_some_and(is_recent)
+            && match now.ms_since(self.last_ack) {
+                ..ACK_SILENCE_MS => {
+                    self.credit == Credit(0) || newest_first.all(|held| held.is(Status::Unacked))
+                }
+                silence_ms => silence_ms < PROBE_MS,
+            }
     }
 
     /// The place of the oldest lost reading before `end`, unless its stretch has several readings in a window.

@@ -133,7 +133,7 @@ pub struct Bench {
     pub recalls: bool,
     pub life_s: u8,
     pub region: RegionId,
-    /// If it tries [`Device::plain_wake`] first: how often that has been enough.
+    /// If it tries [`Device::plain_wake`] first: how often that has left no chore.
     pub plain_wakes: Option<usize>,
     seq: u64,
 }
@@ -228,15 +228,16 @@ impl Bench {
             return device.wake(*now, wires);
         };
         let quiet_until = DeviceTime(wake.quiet_until.0 - 1);
-        let Reported { reading, is_checked, pause_us } =
+        let Reported { reading, is_checked, chores, pause_us } =
             wake.sample(values.power_w, values.frequency_mhz, values.state);
-        *count += 1;
+        *count += usize::from(chores.is_none());
         assert_eq!(device.next_wake().0, now.0 + pause_us);
-        assert!(device.is_quiet_until(quiet_until));
+        assert!(chores.is_some() || device.is_quiet_until(quiet_until));
         wires.events.extend(device.order(*now).filter(|_| is_checked).copied().map(Event::Checked));
         wires.note(Event::Sampled(reading));
         let path = Path { bundled: true, ..device.attachment().unwrap().1 };
         wires.send_reading(path, &reading, device.telemetry_key());
+        chores.into_iter().for_each(|chores| device.do_chores(chores, wires));
     }
 
     fn answer(&mut self, until: DeviceTime) {

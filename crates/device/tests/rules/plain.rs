@@ -69,7 +69,13 @@ fn a_served_device_wakes_plainly_at_any_interval() {
 #[test]
 fn a_device_that_awaits_credit_for_a_lost_reading_wakes_plainly() {
     let bench = play(&Vec::from_iter([(99, 1), (17, 1)].into_iter().chain([(99, 1); 100])), Some(0));
-    assert!(bench.device.backlog().len() > 100 && bench.plain_wakes > Some(94), "{:?}", bench.plain_wakes);
+    assert!(bench.device.backlog().len() > 100 && bench.plain_wakes > Some(88), "{:?}", bench.plain_wakes);
+}
+
+#[test]
+fn a_fast_device_without_acks_has_chores_only_when_it_joins_or_greets() {
+    let bench = play(&Vec::from_iter([(3, 2), (1, 24)].into_iter().chain([(99, 1); 23])), Some(0));
+    assert!(bench.device.backlog().len() > 90 && bench.plain_wakes > Some(75), "{:?}", bench.plain_wakes);
 }
 
 #[test]

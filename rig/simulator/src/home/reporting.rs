@@ -1,12 +1,13 @@
-//! Wakes the devices that do nothing but report through their concentrators, which is most of a simulator's work.
+//! Takes the samples of devices that follow a command and report through their concentrators, which is most of the work.
 //!
 //! It takes the steps of [`sampling`](super::sampling) that such a device needs, with all that neighbours share looked up
 //! once. Whatever else a home may need is left until the loop has ended.
 
-use nordlicht_device::Reported;
+use nordlicht_device::{Chores, Reported};
 use nordlicht_record::Sample;
 
 use super::round::{Few, Homes, Round, Visit};
+use super::sampling::Times;
 use super::waking::QUIET_US;
 use super::{WINDOW_US, World};
 use crate::network::fault;
@@ -16,6 +17,7 @@ struct Sequel<'a> {
     visit: &'a Visit,
     due_us: u64,
     is_checked: bool,
+    chores: Option<Chores>,
     must_move: bool,
 }
 
@@ -54,12 +56,14 @@ pub fn report<'a>(
         let wake = device.plain_wake().filter(|_| is_plain).and_then(
             #[inline(always)]
             |wake| {
-                let (due_us, quiet_us) =
-                    (household.clock.true_us(wake.due)?, wake.quiet_until.0 - wake.due.0);
+                let due_us = household.clock.true_us(wake.due)?;
                 // A device whose hold ends before its visit must be seen to fall back.
-                let is_due =
-                    at_us.wrapping_sub(due_us) < quiet_us.min(WINDOW_US) && due_us < *sample_until_us;
-                is_due.then_some((wake, due_us, quiet_us))
+                let is_due = at_us.wrapping_sub(due_us) < (wake.hold_until.0 - wake.due.0).min(WINDOW_US)
+                    && due_us < *sample_until_us;
+                // A chore may state the baseline, which must then have been claimed before the sample.
+                let lacks_claim = faults & fault::OVERLOAD != 0 && wake.has_chores();
+                let quiet_us = wake.quiet_until.0.saturating_sub(wake.due.0);
+                (is_due && !lacks_claim).then_some((wake, due_us, quiet_us))
             },
         );
         let Some((wake, due_us, quiet_us)) = wake else {
@@ -69,7 +73,8 @@ pub fn report<'a>(
 
         let (_, mhz) = grid.measure(household.zone, due_us, (household.meter_kind, household.meter_draws));
         let measured = household.measure_power((due_us, interval), extra_w, gaussian, factory.battery_wh);
-        let Reported { reading, is_checked, pause_us } = wake.sample(measured.power_w, mhz, measured.state);
+        let Reported { reading, is_checked, chores, pause_us } =
+            wake.sample(measured.power_w, mhz, measured.state);
 
         let arrives_us = inlet.send_new(due_us, index, &reading, device.telemetry_key());
         count += 1;
@@ -84,7 +89,7 @@ pub fn report<'a>(
         let (next_us, must_move) = (due_us + pause_us, measured.must_move);
         let is_quiet = !is_checked && !must_move && pause_us + QUIET_US < quiet_us;
         if !(is_quiet && inlet.nap(index, next_us)) {
-            sequels.push(Sequel { visit, due_us, is_checked, must_move });
+            sequels.push(Sequel { visit, due_us, is_checked, chores, must_move });
         } else if next_us <= round.now_us {
             round.behind.push(index);
         }
@@ -93,10 +98,16 @@ pub fn report<'a>(
     inlet.close();
     status.live.sampled += count;
 
-    for Sequel { visit: &Visit { index, at_us, .. }, due_us, is_checked, must_move } in sequels {
+    for sequel in sequels.iter().filter(|sequel| sequel.chores.is_some()) {
+        homes.at(sequel.visit.index).prefetch_contacts();
+    }
+    for Sequel { visit: &Visit { index, at_us, .. }, due_us, is_checked, chores, must_move } in sequels {
         let home = homes.at(index);
         if is_checked && let Some(order) = home.device.order(home.household.clock.read(due_us)) {
             home.household.on_checked(world, index, due_us, order);
+        }
+        if let Some(chores) = chores {
+            home.do_chores(world, index, Times { now_us: round.now_us, at_us, due_us }, chores);
         }
         if must_move {
             home.move_level(world, index, due_us);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
+use nordlicht_device::{Chores, DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, Kind, Reading, Values};
 
@@ -59,8 +59,7 @@ impl Home {
         }
         household.set_following(world, follows);
         device.set_interval(world.network.lines[index as usize].interval);
-        let mut sampling =
-            Sampling { world, household, index, times, true_power_w: 0, must_move: false, fresh: None };
+        let mut sampling = Sampling::new(world, household, index, times);
         device.wake(due, &mut sampling);
         if let Some(reading) = sampling.fresh {
             // It goes in a live batch, and is recorded as if it were sent now. So the judge allows control no more.
@@ -70,6 +69,11 @@ impl Home {
         if sampling.must_move {
             self.move_level(world, index, times.due_us);
         }
+    }
+
+    #[inline(never)]
+    pub(super) fn do_chores(&mut self, world: &mut World, index: u32, times: Times, chores: Chores) {
+        self.device.do_chores(chores, &mut Sampling::new(world, &mut self.household, index, times));
     }
 }
 
@@ -87,10 +91,10 @@ impl Household {
 
 /// The real time, the time at which the visit counts as made, and the time for which the sample was scheduled.
 #[derive(Clone, Copy)]
-struct Times {
-    now_us: u64,
-    at_us: u64,
-    due_us: u64,
+pub struct Times {
+    pub now_us: u64,
+    pub at_us: u64,
+    pub due_us: u64,
 }
 
 /// A device while it samples.
@@ -105,7 +109,12 @@ struct Sampling<'a> {
     fresh: Option<Reading>,
 }
 
-impl Sampling<'_> {
+impl<'a> Sampling<'a> {
+    #[inline(always)]
+    fn new(world: &'a mut World, household: &'a mut Household, index: u32, times: Times) -> Self {
+        Self { world, household, index, times, true_power_w: 0, must_move: false, fresh: None }
+    }
+
     #[inline(always)]
     fn record(&mut self, reading: &Reading, arrives_us: Option<u64>) {
         let honest =
