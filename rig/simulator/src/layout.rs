@@ -114,6 +114,8 @@ pub fn worst_rate_and_flood(scenario: &Scenario, feeder: FeederId) -> (f64, f64)
             continue;
         }
         let share = devices.count.map_or(1.0, |count| f64::from(count) / f64::from(fleet.devices)).min(1.0);
+        // Which devices a node has is known only in the drill.
+        let share = share / devices.node.as_ref().map_or(1.0, |_| f64::from(scenario.cluster.gateways));
         match *effect {
             DeviceEffect::Rate { interval } => rate = rate.max(share * 200.0 / f64::from(interval.ms())),
             DeviceEffect::Flood { factor } => flood = flood.max(share * factor),
@@ -141,6 +143,7 @@ mod tests {
             index: 0,
             host: String::new(),
             max_threads,
+            spare_cores: Vec::new(),
             boots_per_s: None,
             relays: Vec::new(),
             keys: Keys::default(),

@@ -29,6 +29,9 @@ pub struct Plan {
     pub feeders: Vec<FeederId>,
     /// The most threads to use. Fewer are used if the feeders need fewer.
     pub max_threads: usize,
+    /// Cores of other processes, on each of which it may have a thread that helps for moments while it is late.
+    #[serde(default)]
+    pub spare_cores: Vec<usize>,
     /// How many of the whole fleet first boot in a second, where the relays' links can't take the usual pace.
     pub boots_per_s: Option<NonZeroU32>,
     /// Where devices reach the relays. If all are on loopback, so is the simulator.

@@ -2,6 +2,9 @@
 //!
 //! Each shard has a thread of its own choice, but any thread takes one that is overdue. A thread that the
 //! operating system or a hypervisor holds up then delays only the shard that it has in hand, if any.
+//!
+//! Spare threads have no shard, and run on cores that belong to the servers. They help only with a shard that is about to be
+//! too late, as after a step of the frequency, and never for long.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Barrier, Mutex};
@@ -15,14 +18,22 @@ use crate::wheel::TICK_US;
 
 /// A sleep costs some 40 µs of processor time, so an idle thread wakes only for every other tick.
 const WAKE_US: u64 = 2 * TICK_US;
-/// How overdue another thread's shard must be. Its own thread has more of it in the cache.
+/// How late another thread's shard must be. Its own thread has more of it in the cache.
 const OVERDUE_US: u64 = WAKE_US;
+/// The same for a spare thread.
+const SPARE_OVERDUE_US: u64 = 2500;
+/// A spare thread works for one part in so many of the time, and can save up this much.
+const SPARE_PARTS: u64 = 5;
+const MOST_SAVED_US: u64 = 300_000;
 const IN_HAND: u64 = u64::MAX - 1;
 const ENDED: u64 = u64::MAX;
 
 /// When a shard wants its next turn.
 pub enum Next {
-    AtOnce,
+    /// Its oldest work has been due since this time, if that has passed.
+    AtOnce {
+        oldest_us: u64,
+    },
     /// At its thread's next wake.
     Soon,
     Never,
@@ -35,9 +46,34 @@ pub trait Turns: Send {
 pub struct Pool<T> {
     threads: usize,
     shards: Vec<Mutex<Option<T>>>,
-    /// By shard: since when it has waited for a turn, or when it will.
-    due_us: Vec<AtomicU64>,
+    waits: Vec<Wait>,
     built: Barrier,
+}
+
+/// One shard's.
+struct Wait {
+    /// Since when it has waited for a turn, or when it will.
+    due_us: AtomicU64,
+    /// Since when its oldest work has. A shard can fall behind though it gets turn after turn.
+    oldest_us: AtomicU64,
+}
+
+/// The time for which a spare thread may still work.
+#[derive(Default)]
+struct Allowance {
+    /// It has used up its part of the time until then.
+    used_until_us: u64,
+}
+
+impl Allowance {
+    fn is_left(&self, now_us: u64) -> bool {
+        self.used_until_us <= now_us
+    }
+
+    fn spend(&mut self, from_us: u64, until_us: u64) {
+        let saved_since_us = from_us.saturating_sub(SPARE_PARTS * MOST_SAVED_US);
+        self.used_until_us = self.used_until_us.max(saved_since_us) + SPARE_PARTS * (until_us - from_us);
+    }
 }
 
 /// The first time after `now_us` at which a thread wakes. Threads wake in turns, not all at once.
@@ -49,15 +85,19 @@ fn next_wake_us(thread: usize, now_us: u64) -> u64 {
 /// Keeps the calling thread on a core of its own, if there are just as many cores as `threads`.
 ///
 /// Threads that sleep half of the time look light to the scheduler, which then stacks them on some of the cores.
-/// It spreads them again only when an edge is over.
+/// It spreads them again only when a burst is over.
 pub fn take_core(thread: usize, threads: usize) {
-    let (this, mut own) = (Pid::from_raw(0), CpuSet::new());
-    let Ok(allowed) = sched_getaffinity(this) else { return };
+    let Ok(allowed) = sched_getaffinity(Pid::from_raw(0)) else { return };
     let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect();
-    if cores.len() == threads && own.set(cores[thread]).is_ok() {
-        // Without it the thread is only more often late, and the lag shows that.
-        let _ = sched_setaffinity(this, &own);
+    if cores.len() == threads {
+        keep_to(cores[thread]);
     }
+}
+
+/// Moves the calling thread to one core, if it can. If not, the simulator is only more often late, and the lag shows that.
+pub fn keep_to(core: usize) {
+    let mut own = CpuSet::new();
+    let _ = own.set(core).and_then(|()| sched_setaffinity(Pid::from_raw(0), &own));
 }
 
 impl<T: Turns> Pool<T> {
@@ -66,7 +106,7 @@ impl<T: Turns> Pool<T> {
         Self {
             threads,
             shards: (0..shards).map(|_| Mutex::new(None)).collect(),
-            due_us: (0..shards).map(|_| AtomicU64::new(IN_HAND)).collect(),
+            waits: (0..shards).map(|_| Wait { due_us: IN_HAND.into(), oldest_us: 0.into() }).collect(),
             built: Barrier::new(threads),
         }
     }
@@ -77,10 +117,10 @@ impl<T: Turns> Pool<T> {
         own().for_each(|shard| *self.shards[shard].lock().expect("no turn panics") = build(shard));
         // Building takes seconds of page faults, which would stall the shards that had begun.
         self.built.wait();
-        own().for_each(|shard| self.due_us[shard].store(true_monotonic_us(), Ordering::Relaxed));
+        own().for_each(|shard| self.waits[shard].due_us.store(true_monotonic_us(), Ordering::Relaxed));
         loop {
             let now_us = true_monotonic_us();
-            match self.most_urgent(thread) {
+            match self.most_urgent(Some(thread), OVERDUE_US) {
                 (_, ENDED, _) => return,
                 (ready_us, due_us, shard) if ready_us <= now_us => self.give_turn(shard, due_us, now_us),
                 _ => std::thread::sleep(Duration::from_micros(next_wake_us(thread, now_us) - now_us)),
@@ -88,13 +128,30 @@ impl<T: Turns> Pool<T> {
         }
     }
 
-    /// When `thread` may take a shard, when that is due, and which it is.
-    fn most_urgent(&self, thread: usize) -> (u64, u64, usize) {
+    /// Is a spare thread, until all shards have ended.
+    pub fn help(&self) {
+        let mut allowance = Allowance::default();
+        loop {
+            let now_us = true_monotonic_us();
+            match self.most_urgent(None, SPARE_OVERDUE_US) {
+                (_, ENDED, _) => return,
+                (ready_us, due_us, shard) if ready_us <= now_us && allowance.is_left(now_us) => {
+                    self.give_turn(shard, due_us, now_us);
+                    allowance.spend(now_us, true_monotonic_us());
+                }
+                _ => std::thread::sleep(Duration::from_micros(SPARE_OVERDUE_US)),
+            }
+        }
+    }
+
+    /// When `thread` may take a shard, when that is due, and which it is. Another's must be `overdue_us` late.
+    fn most_urgent(&self, thread: Option<usize>, overdue_us: u64) -> (u64, u64, usize) {
         let mut best = (ENDED, ENDED, 0);
-        for (first, round) in (0..).step_by(self.threads).zip(self.due_us.chunks(self.threads)) {
-            for (owner, due_us) in round.iter().enumerate() {
-                let due_us = due_us.load(Ordering::Relaxed);
-                let ready_us = if owner == thread { due_us } else { due_us.saturating_add(OVERDUE_US) };
+        for (first, round) in (0..).step_by(self.threads).zip(self.waits.chunks(self.threads)) {
+            for (owner, wait) in round.iter().enumerate() {
+                let due_us = wait.due_us.load(Ordering::Relaxed);
+                let overdue_from_us = wait.oldest_us.load(Ordering::Relaxed).saturating_add(overdue_us);
+                let ready_us = if Some(owner) == thread { due_us } else { due_us.max(overdue_from_us) };
                 if (ready_us, due_us) < (best.0, best.1) {
                     best = (ready_us, due_us, first + owner);
                 }
@@ -104,16 +161,17 @@ impl<T: Turns> Pool<T> {
     }
 
     fn give_turn(&self, shard: usize, due_us: u64, now_us: u64) {
-        let due = &self.due_us[shard];
+        let Wait { due_us: due, oldest_us: oldest } = &self.waits[shard];
         if due.compare_exchange(due_us, IN_HAND, Ordering::Relaxed, Ordering::Relaxed).is_err() {
             return;
         }
         let next = self.shards[shard].lock().expect("no turn panics").as_mut().map_or(Next::Never, T::turn);
-        let due_us = match next {
-            Next::AtOnce => true_monotonic_us(),
-            Next::Soon => next_wake_us(shard % self.threads, now_us),
-            Next::Never => ENDED,
+        let (due_us, oldest_us) = match next {
+            Next::AtOnce { oldest_us } => (true_monotonic_us(), oldest_us),
+            Next::Soon => (next_wake_us(shard % self.threads, now_us), u64::MAX),
+            Next::Never => (ENDED, u64::MAX),
         };
+        oldest.store(oldest_us.min(due_us), Ordering::Relaxed);
         due.store(due_us, Ordering::Release);
     }
 }
@@ -142,6 +200,31 @@ mod tests {
             }
             Next::Never
         }
+    }
+
+    #[test]
+    fn a_spare_thread_helps_for_a_moment_and_then_for_a_fifth_of_the_time() {
+        let mut allowance = Allowance::default();
+        let mut worked_ms = |all_ms: std::ops::Range<u64>| {
+            let works = |&ms: &u64| {
+                allowance.is_left(1000 * ms).then(|| allowance.spend(1000 * ms, 1000 * ms + 1000)).is_some()
+            };
+            all_ms.filter(works).count()
+        };
+        assert_eq!(worked_ms(60_000..60_300), 300);
+        assert!((2000..2100).contains(&worked_ms(60_300..70_300)));
+        assert_eq!(worked_ms(72_000..72_300), 300);
+    }
+
+    #[test]
+    fn a_shard_that_falls_behind_is_taken_though_it_has_just_had_a_turn() {
+        let pool = Pool::<Task>::new(1, 1);
+        pool.waits[0].due_us.store(50_000, Ordering::Relaxed);
+        let ready_us = |oldest_us| {
+            pool.waits[0].oldest_us.store(oldest_us, Ordering::Relaxed);
+            pool.most_urgent(None, 1000).0
+        };
+        assert_eq!([50_000, 49_500, 30_000].map(ready_us), [51_000, 50_500, 50_000]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use nordlicht_wire::VerifyingKey;
 use crate::flash::Flash;
 use crate::network::Verifier;
 use crate::plan::Plan;
-use crate::pool::{Pool, take_core};
+use crate::pool::{Pool, keep_to, take_core};
 use crate::protocol::{Event, Fault, Live, Order};
 use crate::shard::{Instruction, Report, Running, Shard};
 use crate::status::{self, Lag, Status};
@@ -94,6 +94,13 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
                 take_core(thread, threads);
             }
             pool.serve(thread, build);
+        })?;
+    }
+    for &core in &plan.spare_cores {
+        let pool = pool.clone();
+        std::thread::Builder::new().name(format!("spare-{core}")).spawn(move || {
+            keep_to(core);
+            pool.help();
         })?;
     }
     std::thread::Builder::new().name("orders".into()).spawn(move || read_orders(&sender))?;

@@ -91,6 +91,7 @@ impl Cluster {
             index: 0,
             host: "test".into(),
             max_threads: 1,
+            spare_cores: Vec::new(),
             boots_per_s: None,
             relays: dir.relay_addresses(),
             keys: Keys::of(dir).unwrap(),

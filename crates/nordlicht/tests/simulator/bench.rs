@@ -80,6 +80,7 @@ impl Bench {
             host: "test".into(),
             feeders: vec![0, 1],
             max_threads: 2,
+            spare_cores: Vec::new(),
             boots_per_s: None,
             relays: vec![sockets[0].local_addr(), sockets[1].local_addr()],
             keys: Keys {

@@ -10,7 +10,8 @@ use nordlicht_simulator::Threads;
 /// The niceness of each rank on crowded cores.
 const FIRST: u8 = 0;
 const SECOND: u8 = 5;
-const LAST: u8 = 12;
+const THIRD: u8 = 12;
+const LAST: u8 = 19;
 /// The simulator's share of crowded cores. A bundled device costs it a little more than all servers together.
 const SIMULATOR_EIGHTHS: usize = 5;
 
@@ -70,7 +71,7 @@ enum Crowding {
     /// There is room for all.
     None,
     /// The simulator has the last so many. On a core that it shared as an equal, it would wait for milliseconds at a time.
-    /// It can't take the others, so it never starves the gateways, whose missing acks would double its own work.
+    /// It gets the others only for moments, so it never starves the gateways, whose missing acks would double its own work.
     Divided(usize),
     /// Direct devices are most of the work, and a swing has their relays and the simulator fill every core in turn.
     Ranked,
@@ -117,9 +118,8 @@ impl Machine {
             return Place { niceness: 0, cores: reserved.cores.clone() };
         }
         let (niceness, cores) = match (self.crowding, node.role) {
-            (Crowding::Divided(_), Role::Gateway | Role::Aggregator) | (Crowding::Ranked, Role::Relay) => {
-                (LAST, &self.shared[..])
-            }
+            (Crowding::Divided(_), Role::Gateway | Role::Aggregator) => (LAST, &self.shared[..]),
+            (Crowding::Ranked, Role::Relay) => (THIRD, &self.shared[..]),
             (Crowding::Ranked, Role::Gateway | Role::Aggregator) => (SECOND, &self.shared[..]),
             _ => (FIRST, self.for_drill()),
         };
@@ -136,6 +136,12 @@ impl Machine {
     pub fn for_drill(&self) -> &[usize] {
         let Crowding::Divided(own) = self.crowding else { return &self.shared };
         &self.shared[..self.shared.len() - own]
+    }
+
+    /// The servers' cores that a late simulator may borrow. The control path keeps a third to itself.
+    pub fn spare_cores(&self) -> &[usize] {
+        let Crowding::Divided(_) = self.crowding else { return &[] };
+        &self.for_drill()[self.for_drill().len().div_ceil(3)..]
     }
 
     /// The most threads that the simulator should use.
@@ -178,6 +184,7 @@ mod tests {
             assert_eq!(machine.place(relay), Place { niceness: FIRST, cores: (0..left).collect() });
             assert_eq!(machine.place(gateway), Place { niceness: LAST, cores: (0..cores).collect() });
         }
+        assert_eq!(crowded(32, 10, &[relay]).spare_cores(), Vec::from_iter(4..12));
         assert_eq!(crowded(8, 10, &[]).simulator().cores.len(), 8, "this host has no server");
     }
 

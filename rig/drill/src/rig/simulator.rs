@@ -25,6 +25,7 @@ pub fn plan(scenario: &Scenario, cluster: &ClusterDir, host: &str) -> Plan {
         host: host.to_owned(),
         feeders: scenario.fleet.feeder_ids().collect(),
         max_threads: super::cores(),
+        spare_cores: Vec::new(),
         boots_per_s: None,
         relays: cluster.relay_addresses(),
         keys: Keys::of(cluster).expect("the folder has just been provisioned"),

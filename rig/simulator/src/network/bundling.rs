@@ -145,9 +145,13 @@ impl Network {
         self.naps.over(home, until_us / TICK_US + least).map(|shows| (shows - least) * TICK_US)
     }
 
+    pub fn next_sweep_us(&self) -> u64 {
+        self.exchange.sweep_us.iter().copied().fold(u64::MAX, u64::min)
+    }
+
     /// The sweep that is most overdue, if any is due. It lists in `napping` the homes whose readings can have arrived.
     pub fn begin_sweep(&mut self, now_us: u64, napping: &mut Vec<u32>) -> Option<Sweep> {
-        let due_us = self.exchange.sweep_us.iter().copied().min()?;
+        let due_us = self.next_sweep_us();
         let late_us = now_us.checked_sub(due_us)?;
         let index = self.exchange.sweep_us.iter().position(|&it| it == due_us)?;
         let concentrator = &mut self.exchange.concentrators[index];

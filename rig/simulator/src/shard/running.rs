@@ -92,7 +92,7 @@ impl Running {
                 &mut self.published.lock().expect("the process doesn't panic"),
             );
         }
-        if busy { Next::AtOnce } else { Next::Soon }
+        if busy { Next::AtOnce { oldest_us: shard.world.network.next_sweep_us() } } else { Next::Soon }
     }
 }
 
@@ -114,6 +114,6 @@ impl Turns for Running {
             Err(TryRecvError::Disconnected) => return Next::Never,
             Err(TryRecvError::Empty) => return self.work(now_us),
         }
-        Next::AtOnce
+        Next::AtOnce { oldest_us: now_us }
     }
 }

@@ -59,6 +59,7 @@ impl Stage {
             index: 0,
             host: String::new(),
             max_threads: 1,
+            spare_cores: Vec::new(),
             boots_per_s: None,
             relays: vec![socket.local_addr().unwrap()],
             keys: Keys { masters: vec![[[1; 32], [2; 32]]], ..Keys::default() },

@@ -215,6 +215,7 @@ impl Drill<'_> {
                         index: self.setup.me as u16,
                         feeders: self.part.feeders.clone(),
                         max_threads: self.setup.machine.simulator_threads(),
+                        spare_cores: self.setup.machine.spare_cores().to_vec(),
                         boots_per_s: self.part.boots_per_s,
                         record: Some(self.setup.folders.record.clone()),
                         ..simulator::plan(self.scenario, &self.setup.cluster, &self.part.host)
