@@ -51,3 +51,15 @@ The prototype of that took renewals from 69 to between 52 and 57 ns a reading.
 
 ## What it gave
 
+On 32 vCPUs of a Zen 3, in release builds. The second build also has the plain visit of a device, which saves work in calm and none at an edge.
+
+| | Before | After |
+|---|---|---|
+| A step's p99 with 4 million devices in calm, ms | 119 | 77, and 68 once the simulator had [cores of its own](dividing-the-cores.md) |
+| The worst day's loop p99 with 2 million, ms | 83 to 109 | 70 |
+
+**A wrong guess:** that a command would then cost about 40 ns. It costs 120 on a busy Zen 4, 12% of the simulator, in some 400 instructions with 90 branches. A third of that time is spent waiting for memory, since the
+command is the first to touch its home. The work has only moved out of the edge's first 40 ms. An edge brings three commands where calm brings one, so the 200 ms after it cost half as much again.
+That is what makes a simulator late that is three quarters busy.
+
+`stamped_commands_give_the_record_of_commands_on_the_real_clock` plays one shard both ways on a test clock, through two steps and a `hold` that begins while commands wait.
