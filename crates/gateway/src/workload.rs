@@ -13,7 +13,7 @@ const BEATS: usize = 8;
 /// For so long after a rest, work that could wait is done at once. Live readings may wait that long for such work.
 const LATELY: Duration = Duration::from_millis(50);
 const SWAMPED_AFTER: Duration = Duration::from_millis(500);
-/// A thread that runs for less than this share of the time wakes no others. If it is waiting for a core, so would they.
+/// A thread that runs urgent work for less than this share of the time wakes no others. If it is waiting for a core, so would they.
 const SHARE_FROM: f64 = 0.5;
 /// The share of the time for which the thread has work, and waits for a core.
 const SHORT_OF_CORES: f64 = 0.1;
@@ -92,6 +92,6 @@ impl Workload {
     }
 
     pub fn wants_threads(&self) -> bool {
-        self.running >= SHARE_FROM
+        self.running * self.load >= SHARE_FROM * self.busy.max(SHARE_FROM)
     }
 }

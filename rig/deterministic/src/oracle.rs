@@ -31,6 +31,8 @@ pub struct Tally {
     pub acked: u64,
     /// Those of them that were carried.
     pub carried: u64,
+    /// Readings that their devices gave up without a verdict.
+    pub aged_out: u64,
     pub live_batches: u64,
     pub history: Reached,
     pub applied: u64,
@@ -223,7 +225,8 @@ impl Oracle {
             Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
             Event::Applied(order) => self.on_applied(now, device, feeder % REGIONS, clock, &order),
             Event::Refused(..) | Event::Rejected(_) => self.require(false, now, || format!("{event:?}")),
-            Event::Forgotten(_) | Event::Checked(_) | Event::Ignored(_) => {}
+            Event::Forgotten(_) => self.tally.aged_out += 1,
+            Event::Checked(_) | Event::Ignored(_) => {}
         }
     }
 

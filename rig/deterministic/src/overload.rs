@@ -8,6 +8,7 @@ use nordlicht_wire::{FeederId, Interval, WINDOW_MS};
 
 use crate::fault::{Damage, Fault};
 use crate::gateway::costs::LIVE_READING;
+use crate::party::Party;
 use crate::plan::Plan;
 use crate::recovery::{Observer, Recovery};
 use crate::world::World;
@@ -24,6 +25,8 @@ pub enum Trouble {
     None,
     /// All gateways stand still for so many seconds.
     Pause(u64),
+    /// One feeder reaches no gateway for so many seconds, and in the last ten of those no feeder does.
+    Ages(u64),
     /// So many gateways of one site die for good.
     Loss(u16),
     /// Each frame arrives ten times, for 30 s.
@@ -75,6 +78,11 @@ impl Overload {
             Trouble::None | Trouble::Loss(_) | Trouble::HotFeeders => Vec::new(),
             Trouble::Pause(s) => {
                 (0..self.gateways).map(|it| (span(0, s), Fault::Pause(gateway(it)))).collect()
+            }
+            Trouble::Ages(s) => {
+                let to = Some(Party::Role(Role::Gateway));
+                let cut = |from| Fault::Cut { from: Some(from), to, delay: None };
+                vec![(span(0, s), cut(Party::Feeder(0))), (span(s - 10, s), cut(Party::Devices))]
             }
             Trouble::Flood => vec![(span(0, 30), Fault::Flood(10))],
             Trouble::Surge => {

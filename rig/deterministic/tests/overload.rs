@@ -116,6 +116,15 @@ fn a_long_pause() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn a_backlog_of_almost_ten_minutes_does_not_age_out_behind_younger_ones() {
+    let row = Overload { gateways: 3, percent: 70, trouble: Trouble::Ages(594), watched_s: 150 };
+    let (recovery, outcome) = row.play(1);
+    println!("{recovery}");
+    assert!(outcome.unwrap().aged_out == 0 && recovery.acks_live_readings(), "{recovery}");
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn failovers() {
     for (gateways, lost) in [(3, 1), (6, 2)] {

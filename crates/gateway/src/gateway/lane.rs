@@ -59,7 +59,9 @@ pub struct Lane {
     step_in: usize,
     /// For how many more readings it may grant turns.
     room: usize,
-    pub limits: Limits,
+    /// As in [`Limits`].
+    is_full: bool,
+    step: usize,
 }
 
 impl Gateway {
@@ -67,6 +69,10 @@ impl Gateway {
     pub fn use_spare_time(&mut self, now: Mono, out: &mut Outbox) -> bool {
         self.fetch(now, SPARE_PAGES, out);
         self.member.time(now).is_some_and(|time| self.step_lane(time))
+    }
+
+    pub(super) fn lane_limits(&self) -> Limits {
+        Limits { is_full: self.lane.is_full, is_late: !self.workload.has_caught_up(), step: self.lane.step }
     }
 
     fn step_lane(&mut self, time: ClusterTime) -> bool {
@@ -106,7 +112,7 @@ impl Gateway {
             takes_carried: self.member.is_upgraded(),
             vouched: &owned.vouched,
             has_rested: true,
-            lane: self.lane.limits,
+            lane: Limits::default(),
             table,
             ledger,
             worker: &mut self.workers[0],
@@ -171,10 +177,8 @@ impl Gateway {
         let at_start = (START_S * live_per_s as f32 * (1.0 - load) / load) as usize;
         let most = (lane.past.iter().sum::<usize>() * 3 / 2).max(at_start).max(LEAST_FOR_A_SEAT * seats);
         lane.room = most.clamp(1, MOST_READINGS).saturating_sub(expected);
-        lane.limits = Limits {
-            is_full: out_of_turn > MOST_READINGS / 2,
-            step: (live_per_s / 10).clamp(READINGS_IN_A_STEP[0], READINGS_IN_A_STEP[1]),
-        };
+        lane.is_full = out_of_turn > MOST_READINGS / 2;
+        lane.step = (live_per_s / 10).clamp(READINGS_IN_A_STEP[0], READINGS_IN_A_STEP[1]);
         lane.step_in = lane.step_in.saturating_sub(live_per_s.div_ceil(BEATS_A_SECOND as usize));
         self.grant_turns();
         // Even a thread that never rests gets somewhere.

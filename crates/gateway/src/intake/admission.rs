@@ -65,6 +65,7 @@ pub struct Quota {
     pub repeated: u8,
     /// Refusals and routes.
     pub answers: u8,
+    /// An old reading that is taken in the place of a live one counts as one.
     pub batches: u8,
 }
 

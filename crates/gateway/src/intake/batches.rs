@@ -52,7 +52,9 @@ impl Intake {
             };
             if ledger.holds(&newest) {
                 counters.shed_duplicates += 1;
-            } else if !admission.is_live(&newest) && !self.old.has_room(newest.seat.index, seats, *lane) {
+            } else if !admission.is_live(&newest)
+                && !self.old.has_room_for_late(newest.seat.index, seats, *lane)
+            {
                 counters.shed_backlog += count;
             } else if let Ok(batch) =
                 self.next_keys.open(newest.seat.index, &mut seat_state.key, |key| LiveBatch::open(frame, key))

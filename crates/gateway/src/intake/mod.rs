@@ -72,6 +72,13 @@ impl SeatState {
     fn is_at_rest(&self) -> bool {
         (self.slots, self.sender, self.quota) == Default::default()
     }
+
+    /// A device that doesn't sample sends an old reading in the place of each new one. One of those in a commit is taken
+    /// as if it were live. Without its ack, the device would hear of no turn, and look for another gateway.
+    #[inline]
+    fn takes_stand_in(&self, lane: Limits) -> bool {
+        self.sender.is_none() && self.quota.batches == 0 && !lane.is_late
+    }
 }
 
 const _: () = assert!(size_of::<SeatState>() == 32);

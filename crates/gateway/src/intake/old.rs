@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use nordlicht_store::{Block, Cell};
-use nordlicht_wire::{Interval, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch, WINDOW_MS};
+use nordlicht_wire::{Batch, Interval, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch, WINDOW_MS};
 
 use super::acks::{LiveBit, Note, note_printed};
 use super::admission::{Admission, Wanted};
@@ -24,6 +24,8 @@ use crate::counters::Counters;
 pub struct Limits {
     /// Too many old readings wait, of all feeders together. Only a feeder in its turn may queue more than its ration.
     pub is_full: bool,
+    /// The thread is behind with urgent work, so live readings may have grown old in its sockets.
+    pub is_late: bool,
     /// A step takes no further frame once it has so many readings.
     pub step: usize,
 }
@@ -38,7 +40,6 @@ struct Frame {
 }
 
 /// The readings that are taken together.
-#[derive(Default)]
 struct Step {
     frames: Vec<Frame>,
     cells: Vec<Cell>,
@@ -80,13 +81,24 @@ impl Old {
         2 * self.queued < limit || own() * seats < limit
     }
 
+    /// The same for a frame that was sent live. While the thread is late, its readings cost less if they come again in a batch.
+    #[inline]
+    pub fn has_room_for_late(&self, seat: SeatId, seats: usize, lane: Limits) -> bool {
+        (!lane.is_late || self.queued < self.turn.ration()) && self.has_room(seat, seats, lane)
+    }
+
     #[inline]
     fn push(&mut self, from: SocketAddr, [seats, most]: [usize; 2], readings: impl Iterator<Item = Reading>) {
         let mut readings = readings.peekable();
         let Some(head) = readings.peek().map(|it| it.head) else { return };
         let step = match self.steps.back_mut() {
             Some(step) if step.cells.len() < most => step,
-            _ => self.steps.push_back_mut(Step::default()),
+            _ => {
+                let readings = most.min(self.turn.expected());
+                let (frames, cells) =
+                    (Vec::with_capacity(readings / 8), Vec::with_capacity(readings + Batch::MAX));
+                self.steps.push_back_mut(Step { frames, cells })
+            }
         };
         let (seat, start) = (head.seat.index, step.cells.len());
         step.cells.extend(readings.map(|it| Cell::from(row(&it.head, it.values))));

@@ -357,8 +357,8 @@ impl Intake {
                 || !context.vouched.covers_all(head.window())
         };
         let sort = taking.admission.sort(head, held, &seat_state.quota, limited, counters)?;
-        if sort == Sort::Old && !taking.has_waited {
-            let has_room = self.old.has_room(head.seat.index, self.seat_states.len(), context.lane);
+        if sort == Sort::Old && !taking.has_waited && !seat_state.takes_stand_in(context.lane) {
+            let has_room = self.old.has_room_for_late(head.seat.index, self.seat_states.len(), context.lane);
             return if has_room { Some(sort) } else { shed(&mut counters.shed_backlog) };
         }
         counters.frames_opened += 1;
@@ -374,8 +374,14 @@ impl Intake {
         context: &mut Context<'_>,
     ) {
         if sort == Sort::Old && !taking.has_waited {
-            self.queue_old(self.sources[taking.source as usize], [*reading].into_iter(), context);
-            return;
+            let seat_state = &mut self.seat_states[reading.head.seat.index as usize];
+            if !seat_state.takes_stand_in(context.lane) {
+                self.queue_old(self.sources[taking.source as usize], [*reading].into_iter(), context);
+                return;
+            }
+            seat_state.quota.batches = 1;
+            self.stirred.add(reading.head.seat.index);
+            self.backlog += 1;
         }
         let is_new = matches!(sort, Sort::Live | Sort::Old);
         let (first, from) = ((&reading.head, Known::Admitted), (taking.source, taking.sender));

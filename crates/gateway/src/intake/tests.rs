@@ -35,6 +35,7 @@ struct Bench {
     /// The lane then takes old readings as soon as they have come.
     has_rested: bool,
     lane_is_full: bool,
+    is_late: bool,
     now_ms: u64,
     commits: u64,
     /// The port that frames come from.
@@ -73,6 +74,7 @@ fn bench() -> Bench {
         worker,
         has_rested: true,
         lane_is_full: false,
+        is_late: false,
         now_ms: NOW_MS,
         commits: 0,
         port: 1,
@@ -119,7 +121,7 @@ impl Bench {
             takes_carried: self.takes_carried,
             vouched: &self.vouched,
             has_rested: self.has_rested,
-            lane: intake::Limits { is_full: self.lane_is_full, step: 100 },
+            lane: intake::Limits { is_full: self.lane_is_full, is_late: self.is_late, step: 100 },
             table: &self.table,
             ledger: &mut self.ledger,
             worker: &mut self.worker,

@@ -9,7 +9,7 @@ use nordlicht_wire::{Credit, Window};
 /// A device saves its credit up for a batch of so many readings, if it has that many to send.
 const FULL_BATCH: usize = 16;
 /// Enough for what links lose, and for a backlog to show itself.
-const CALM_CREDIT: u8 = 1;
+const CALM_CREDIT: u8 = 2;
 /// A full batch in each commit. If every device uses that, the feeder sends 3.5 times its usual bytes.
 const TURN_CREDIT: u8 = 8;
 /// Where only a few devices are behind, the credit rises to this. Ten minutes of readings then take 19 s.
@@ -219,7 +219,7 @@ mod tests {
 
     #[test]
     fn a_lone_device_gets_the_most_credit_and_a_whole_feeder_never_does() {
-        for (behind, expected) in [(1, [8, 16, 32, 32, 1]), (SEATS, [8, 8, 8, 8, 1])] {
+        for (behind, expected) in [(1, [8, 16, 32, 32, 2]), (SEATS, [8, 8, 8, 8, 2])] {
             let turn = &mut calm();
             assert_eq!([behind, behind, behind, behind, 0].map(|seats| commit(turn, seats, CLEAR)), expected);
         }
@@ -239,7 +239,7 @@ mod tests {
         let turn = &mut calm();
         let credits =
             [2000, 1500, 2500, 0, 0, 800, 2000].map(|live| commit(turn, 0, Found { live, ..CLEAR }));
-        assert_eq!(credits, [1, 1, 1, 1, 1, 8, 8]);
+        assert_eq!(credits, [2, 2, 2, 2, 2, 8, 8]);
     }
 
     #[test]
@@ -268,7 +268,7 @@ mod tests {
         let mut turn = calm();
         for _ in 0..5 {
             (0..100).for_each(|_| turn.on_arrived(2, Window(7)));
-            assert_eq!((turn.on_commit(CLEAR), turn.tell()), (false, (Credit::whole(1), false)));
+            assert_eq!((turn.on_commit(CLEAR), turn.tell()), (false, (Credit::whole(2), false)));
         }
     }
 }

@@ -8,11 +8,16 @@ pub const RECEIVE: u64 = 30;
 /// Decrypting a frame, and taking its reading into the intake.
 pub const OPEN: u64 = 105;
 /// Encoding a reading, and the rest of its commit.
-pub const COMMIT: u64 = 107;
-/// Opening an old reading's share of its batch, and queueing the reading.
+pub const COMMIT: u64 = 85;
+/// What a commit and the loads between two commits do for each enrolled seat, heard or not.
+pub const SEAT: u64 = 40;
+/// Encoding, comparing and publishing a window that a commit adds to, however few readings it adds. That is 2,400 ns on a
+/// feeder of 1,600 seats, and a simulated feeder has about 20.
+pub const PLANE: u64 = 30;
+/// An old reading's share of opening its batch, and queueing the reading.
 pub const QUEUE: u64 = 15;
-/// In place of the last two but one, for an old reading that is taken with many others.
-pub const BULK: u64 = 75;
+/// In place of [`OPEN`] and [`COMMIT`], for an old reading that is taken with many others.
+pub const BULK: u64 = 85;
 /// Taking a reading from another gateway's block.
 pub const COPY: u64 = 10;
 /// Sealing and sending an ack.
@@ -24,8 +29,8 @@ pub const RECALL: u64 = 20;
 /// Uniting a reading with those that the log has, on the log's thread.
 pub const UNITE: u64 = 20;
 
-/// In calm, one ack covers two readings.
-pub const LIVE_READING: u64 = RECEIVE + OPEN + COMMIT + COPY + ACK / 2;
+/// In calm, one ack covers two readings, and a commit has two of each seat, in three planes.
+pub const LIVE_READING: u64 = RECEIVE + OPEN + COMMIT + COPY + (ACK + SEAT) / 2 + 3 * PLANE / 40;
 
 /// The frames that 64 MB of kernel buffers hold, in full datagrams.
 pub const SOCKET_FRAMES: u64 = 900_000;

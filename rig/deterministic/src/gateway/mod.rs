@@ -154,6 +154,8 @@ impl Io {
                 + costs::QUEUE * it.backlog_queued
                 + costs::BULK * it.backlog_in_bulk
                 + costs::COMMIT * it.readings_accepted.saturating_sub(it.backlog_in_bulk)
+                + costs::SEAT * it.seats_committed
+                + costs::PLANE * it.planes_committed
                 + costs::ROUTE * it.routes_sent
                 + costs::RECALL * it.readings_summed
         });

@@ -14,7 +14,7 @@ fn batch(age_ms: i64) -> ([Reading; 5], [u8; LiveBatch::LEN]) {
 fn a_gateway_whose_lane_is_full_takes_a_live_batch_whole_and_opens_no_replay_or_late_one() {
     let (mut bench, (readings, frame)) =
         (Bench { has_rested: false, lane_is_full: true, ..bench() }, batch(900));
-    bench.take(&[sealed(reading(1, 8000))]);
+    bench.take(&[8000, 7800].map(|age_ms| sealed(reading(1, age_ms))));
     let opened = bench.worker.counters.frames_opened;
     for frame in [frame, frame, batch(3000).1] {
         bench.take_any(intake::Frames::Live(&[frame]));

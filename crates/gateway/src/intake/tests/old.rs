@@ -2,8 +2,12 @@
 
 use super::*;
 
+/// All its devices sample.
 fn busy() -> Bench {
-    Bench { has_rested: false, ..bench() }
+    let mut bench = Bench { has_rested: false, ..bench() };
+    (0..10).for_each(|seat| bench.take(&[sealed(reading(seat, 200))]));
+    bench.commit();
+    bench
 }
 
 /// A batch of a seat's readings in these windows, counted from 200 s ago.
@@ -72,7 +76,7 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings_and_none_of_
         let kept = bench.intake.old.queued();
         assert_eq!(
             (kept, bench.worker.counters.shed_backlog),
-            (if is_batched { 48 } else { 36 }, 480 - kept as u64)
+            (if is_batched { 80 } else { 72 }, 480 - kept as u64)
         );
         (1..10).for_each(|seat| send(&mut bench, &backlog(seat, 0..16)));
         assert_eq!(bench.intake.old.queued(), kept + 9 * 16);
@@ -102,6 +106,46 @@ fn a_full_lane_leaves_each_feeder_its_ration_and_opens_nothing_more() {
     bench.take_any(intake::Frames::Batch(&forged));
     let counters = &bench.worker.counters;
     assert_eq!((bench.intake.old.queued(), counters.shed_backlog, counters.rejected_forged), (1, 18, 0));
+}
+
+#[test]
+fn a_late_thread_sheds_readings_that_have_grown_old_on_their_way_and_keeps_batches() {
+    let mut bench = Bench { is_late: true, ..busy() };
+    bench.take(&[0, 1, 2].map(|seat| sealed(reading(seat, 3000))));
+    send(&mut bench, &backlog(3, 0..16));
+    assert_eq!((bench.intake.old.queued(), bench.worker.counters.shed_backlog), (1 + 16, 2));
+}
+
+#[test]
+fn a_device_that_does_not_sample_is_acked_in_each_commit_without_the_lane() {
+    let mut bench = Bench { has_rested: false, ..bench() };
+    for (commits, sent) in (1..).zip(backlog(0, 0..6).chunks(2)) {
+        sent.iter().for_each(|it| bench.take(&[sealed(*it)]));
+        assert_eq!(verdicts(&bench.acks(), 1, sent[0]), [Verdict::Saved]);
+        assert_eq!(bench.intake.old.queued(), commits);
+    }
+}
+
+#[test]
+fn devices_that_keep_to_their_credit_lose_nothing_at_any_interval_though_the_lane_is_a_commit_late() {
+    for interval in (0..4).map(Interval::from_bits) {
+        let (mut bench, each) = (busy(), 2 << interval as u8);
+        let found = intake::turn::Found { seats: 12, live: 12 * each, ..Default::default() };
+        for _ in 0..3 {
+            bench.intake.old.turn.on_commit(found);
+        }
+        assert!(bench.intake.old.turn.grant(), "the devices have just come back");
+        let credit = usize::from(bench.intake.old.turn.tell().0.0 / 256);
+        for seat in 0..10 {
+            let old = (0..2 * each * credit)
+                .map(|step| reading(seat, 100_000 - step as i64 * i64::from(interval.ms())));
+            let old =
+                Vec::from_iter(old.map(|it| Reading { head: ReadingHead { interval, ..it.head }, ..it }));
+            old.chunks(32).for_each(|some| send(&mut bench, some));
+        }
+        bench.take_old();
+        assert_eq!(bench.commit().readings as usize, 10 * 2 * each * credit, "{interval:?}");
+    }
 }
 
 #[test]
