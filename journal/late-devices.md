@@ -39,5 +39,4 @@ A calm device takes 943, and 420 for its acks. A join every second window adds a
 
 - Each route that answers a join is a visit on the real clock. It could wait in the mailbox, as acks do, unless it names relays.
 - After 8 s without any ack, and once commands stop, every wake is an alarm again.
-- A resting voter always has an alarm, though it votes once in eight windows. Its sample could be foreseen, since a meter has no state. I estimate 0.4 cores at 4 million. A command with another estimate would then make some votes late.
 - No change here was timed alone at full size.

@@ -30,6 +30,9 @@ An instruction costs 0.11 to 0.15 ns in that shard, and about 0.19 in the whole 
 3. **One loop for neighbours.** `home/reporting.rs` measures, samples, sends, records and plans, with the concentrator and the gateway's lane looked up once. A test plays a shard with and without
    that loop, and compares the whole record and the readings' arrivals.
 4. **Runs in the record.** Samples that share a feeder, a window and a step of the census are summed up first.
+5. **Resting voters nap.** Thirteen voters in sixteen vote only once in eight windows, unless their meter strays from the estimate. Yet each had an alarm for every sample, which finds nothing in the cache.
+   A meter has no state and the scenario is known, so the next sample is worked out beforehand. A command whose estimate has moved by over 3 mHz, or whose quota ends the rest, reaches them on the real clock.
+   A test compares every vote and its time with and without.
 
 | Change | Its own gain |
 |---|---|

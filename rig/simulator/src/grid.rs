@@ -96,10 +96,7 @@ impl TrueGrid {
     #[inline(always)]
     pub fn measure(&mut self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> (f32, u16) {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
-        // Until time 0 is known, it lies far ahead.
-        const BIAS_MS: u64 = 1 << 51;
-        let ms = (at_us + 1000 * BIAS_MS - self.zero_us.min(1 << 60)) / 1000;
-        let ms = ms as i64 - BIAS_MS as i64;
+        let ms = self.ms_of(at_us);
         let (span, past) = (meter.span(ms), &self.past[usize::from(zone)]);
         let (hz, mean_hz) = if past.level_from_ms <= *span.start() && ms < past.next_ms {
             (past.last_hz, past.last_hz)
@@ -108,6 +105,20 @@ impl TrueGrid {
             (self.mean_hz(zone, ms, ms), self.mean_hz(zone, *span.start(), *span.end()))
         };
         (hz as f32, meter.show(*span.end(), mean_hz))
+    }
+
+    /// What [`Self::measure`] will show, to within a rounding, unless the meter averages. No island may decide the frequency.
+    pub fn foresee_mhz(&self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> Option<u16> {
+        let meter = Meter { kind: self.meters[usize::from(kind)], draws };
+        let hz = |ms: i64| u64::try_from(ms).map_or(NOMINAL_HZ, |ms| self.grid.hz(zone, self.seconds(ms)));
+        (meter.kind.average_ms <= 1).then(|| meter.read(self.ms_of(at_us), hz))
+    }
+
+    /// The scenario's millisecond. Until time 0 is known, that lies far ahead.
+    #[inline(always)]
+    fn ms_of(&self, at_us: u64) -> i64 {
+        const BIAS_MS: u64 = 1 << 51;
+        ((at_us + 1000 * BIAS_MS - self.zero_us.min(1 << 60)) / 1000) as i64 - BIAS_MS as i64
     }
 
     #[inline(never)]

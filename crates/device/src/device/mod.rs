@@ -15,7 +15,7 @@ use core::net::{Ipv4Addr, SocketAddr};
 
 use nordlicht_wire::{
     Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Notice, Reading, ReadingHead,
-    Rejected, Route, Seat, Welcome, Window, frames,
+    Rejected, Route, Seat, WINDOW_MS, Welcome, Window, frames,
 };
 
 use self::bypass::Way;
@@ -210,12 +210,37 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// news, or has some to tell when its acks stop. A host of many devices may work out such wakes afterwards.
     #[inline(always)]
     pub fn is_quiet_until(&self, until: DeviceTime) -> bool {
+        self.is_quiet_until_with(until, |_| None)
+    }
+
+    /// The same for a host that may know the range of a sample beforehand. A voter is then quiet between its votes, as long as
+    /// no command's summons calls for one of those frequencies.
+    #[inline(always)]
+    pub fn is_quiet_until_with(
+        &self,
+        until: DeviceTime,
+        foresee_mhz: impl FnOnce(DeviceTime) -> Option<[u16; 2]>,
+    ) -> bool {
         self.schedule.synced
             && self.way == Way::Usual
+            && self.bundled
             && self.order(until).is_some()
-            && !self.turns_to_relays(until)
-            && until < self.last_command.plus_ms(COMMAND_SILENCE_MS)
+            && until < self.greet_at.min(self.last_command.plus_ms(COMMAND_SILENCE_MS))
             && !self.may_stray_by(until)
+            && (!self.votes(until) || self.skips_votes_until(until, foresee_mhz))
+    }
+
+    fn skips_votes_until(
+        &self,
+        until: DeviceTime,
+        foresee_mhz: impl FnOnce(DeviceTime) -> Option<[u16; 2]>,
+    ) -> bool {
+        let due = self.schedule.next_leading();
+        let (summons, window) = (self.orders.summons(until), Window::of_ms(self.schedule.time_ms(due)));
+        let skips = |mhz| !summons.calls_for(self.rank, self.seat, window, mhz);
+        until < due.plus_ms(WINDOW_MS)
+            && skips(summons.estimate_mhz)
+            && foresee_mhz(due).is_some_and(|ends| ends.into_iter().all(skips))
     }
 
     /// Whether a command has given it cause to vote or greet.

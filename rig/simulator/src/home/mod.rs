@@ -89,6 +89,8 @@ pub struct World {
     /// No visit takes the short way of [`reporting`].
     #[cfg(test)]
     pub wakes_all_fully: bool,
+    #[cfg(test)]
+    pub keeps_voters_awake: bool,
 }
 
 impl World {

@@ -5,9 +5,9 @@
 //! device a frame, or looks at it, first has it catch up.
 
 use super::round::{Few, Homes, ROUND, Round, Visit};
-use super::{Home, World, acks, obeying};
+use super::{Home, Household, World, acks, obeying};
 use crate::clock::true_monotonic_us;
-use crate::network::Reader;
+use crate::network::{ESTIMATE_STEP_MHZ, Reader, fault};
 use crate::wheel::{TICK_US, tick_after};
 
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
@@ -161,8 +161,20 @@ impl Home {
         let clock = self.household.clock;
         let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
         let due_us = now_us.saturating_add_signed(wait_us);
+        let Household { zone, meter_kind, meter_draws, .. } = self.household;
+        let foresee_mhz = |due| {
+            let at_us = clock
+                .true_us(due)
+                .filter(|_| world.network.lines[index as usize].faults & fault::STUCK == 0)?;
+            #[cfg(test)]
+            (!world.keeps_voters_awake).then_some(())?;
+            let mhz = world.grid.foresee_mhz(zone, at_us, (meter_kind, meter_draws))?;
+            // The estimate of a command that waits may lie on one side of its concentrator's, and the device's on the other.
+            Some([mhz.saturating_sub(2 * ESTIMATE_STEP_MHZ), mhz.saturating_add(2 * ESTIMATE_STEP_MHZ)])
+        };
         // An island sees at once what a sample makes a battery do.
-        let may_nap = !world.grid.has_island && self.device.is_quiet_until(clock.read(due_us + QUIET_US));
+        let may_nap = !world.grid.has_island
+            && self.device.is_quiet_until_with(clock.read(due_us + QUIET_US), foresee_mhz);
         if !(may_nap && world.network.nap(index, due_us)) {
             world.network.naps.end(index);
             world.alarms.push(tick_after(due_us), (index, self.household.alarm));

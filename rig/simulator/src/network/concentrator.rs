@@ -51,6 +51,8 @@ pub struct Concentrator {
     pub queued: CommandQueue<(CommandId, u64)>,
     /// That of the last command that it fanned out.
     pub gist: Option<Gist>,
+    /// That of the last command that its napping voters got on the real clock.
+    pub estimate_mhz: u16,
     pub busy_until_us: u64,
     pub parked: Vec<Packet>,
 }
@@ -65,6 +67,7 @@ impl Concentrator {
             fan_out: FanOut::new(directory.homes.len() as u16),
             queued: CommandQueue::default(),
             gist: None,
+            estimate_mhz: 0,
             busy_until_us: 0,
             faults: Vec::new(),
             parked: Vec::new(),

@@ -10,6 +10,8 @@ use super::ports::Addressee;
 use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault};
 use crate::wheel::Wheel;
 
+/// A napping voter gets a command on the real clock if its estimate is further than this from that of the last such.
+pub const ESTIMATE_STEP_MHZ: u16 = 3;
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
 
 /// A fan-out goes through its lines faster than the processor's own prefetcher does.
@@ -213,6 +215,10 @@ impl Network {
             let last = std::mem::replace(&mut concentrator.gist, gist);
             let renews = gist.zip(last).is_some_and(|(gist, last)| gist.renews(last));
             let summons = Summons { quota: command.head.quota, estimate_mhz: command.head.estimate_mhz };
+            let is_news = summons.estimate_mhz.abs_diff(concentrator.estimate_mhz) > ESTIMATE_STEP_MHZ;
+            if is_news {
+                concentrator.estimate_mhz = summons.estimate_mhz;
+            }
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             let mut delivery = self.stamps.begin(id, renews, homes.clone(), sent_us);
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
@@ -225,8 +231,10 @@ impl Network {
                 if !(line.is_heard() && line.takes_commands()) {
                     continue;
                 }
-                // A new voter must be woken on time.
-                let is_summoned = summons.is_member(line.rank) && self.naps.has(home);
+                // A voter that this command may call for must be woken on time.
+                let is_summoned = summons.is_member(line.rank)
+                    && (is_news || !summons.rests(line.rank))
+                    && self.naps.has(home);
                 let waits = may_wait && line.faults & fault::HOLD == 0 && !is_summoned;
                 self.trips.cross(
                     line.link,

@@ -240,7 +240,8 @@ impl Shard {
             world.set_faults(home, faults);
             if matches!(effect, Some(DeviceEffect::Overload { .. })) {
                 self.homes[home as usize].update_claim(world, home, now_us);
-            } else if !spares_naps(effect) {
+            } else if !spares_naps(effect) || matches!(effect, Some(DeviceEffect::Stuck { .. })) {
+                // A voter's nap rests on what its meter was foreseen to show.
                 self.homes[home as usize].reconsider_nap(world, home, now_us);
             }
         }

@@ -143,6 +143,8 @@ impl Shard {
             overload_w: vec![0.0; feeders.len()],
             #[cfg(test)]
             wakes_all_fully: false,
+            #[cfg(test)]
+            keeps_voters_awake: false,
         };
 
         let now_us = true_monotonic_us();

@@ -39,6 +39,8 @@ pub struct Stage {
     now_us: u64,
     /// What commands ask from now on.
     pub response: i16,
+    pub summons: Summons,
+    pub votes: Vec<(u64, Vec<u8>)>,
     /// The sum of the prints of the readings that have come, by the millisecond.
     pub prints: BTreeMap<u64, u32>,
 }
@@ -75,7 +77,18 @@ impl Stage {
         let mut shard = Shard::new(Arc::new(plan), 0, &pieces, 1, verifier, 1000).unwrap();
         shard.schedule_boots();
         let feeders = pieces.iter().map(|_| Feeder::default()).collect();
-        Self { shard, socket, signing, keys, feeders, now_us: START_US, response: 0, prints: BTreeMap::new() }
+        Self {
+            shard,
+            socket,
+            signing,
+            keys,
+            feeders,
+            now_us: START_US,
+            response: 0,
+            summons: Summons { quota: Vote::RESTING_QUOTA, estimate_mhz: 50_000 },
+            votes: Vec::new(),
+            prints: BTreeMap::new(),
+        }
     }
 
     pub fn order(&mut self, order: Order) {
@@ -119,6 +132,7 @@ impl Stage {
                 match kind {
                     Kind::Hello => self.welcome(frame, from),
                     Kind::Reading | Kind::Batch => self.take_readings(kind, frame),
+                    Kind::Vote => self.votes.push((self.now_us, frame.to_vec())),
                     _ => {}
                 }
             }
@@ -175,8 +189,8 @@ impl Stage {
                 frequency_mhz: 50_000u16.wrapping_add_signed(-self.response / 5),
                 response: self.response,
                 classes: 15,
-                quota: Vote::RESTING_QUOTA,
-                estimate_mhz: 50_000,
+                quota: self.summons.quota,
+                estimate_mhz: self.summons.estimate_mhz,
                 hold_ms: 2000,
                 accept_us: 200_000,
                 ..CommandHead::default()
@@ -277,4 +291,37 @@ fn stamped_commands_give_the_record_of_commands_on_the_real_clock() {
     assert_eq!(answers.map(|row| row.devices).sum::<u64>(), 200 + 150);
     assert_eq!((at_once.responses, at_once.shifts), (stamped.responses, stamped.shifts));
     assert_eq!((at_once.commands, at_once.events), (stamped.commands, stamped.events));
+}
+
+#[test]
+fn voters_that_nap_between_their_votes_send_the_same_votes_at_the_same_times() {
+    let [awake, napping] = [true, false].map(|keeps_voters_awake| {
+        let mut stage = Stage::new(
+            "devices = 20\nfeeders = 1\nlinks = \"ideal\"\n[[grid]]\nat = 1.03\nuntil = 2.5\nhz = 49.8",
+        );
+        stage.shard.world.keeps_voters_awake = keeps_voters_awake;
+        stage.run_ms(2500);
+        stage.start();
+        let mut naps = 0;
+        for step in 0..200 {
+            match step {
+                30 => stage.summons.estimate_mhz = 49_800,
+                // From here on it creeps away from the truth.
+                55..90 => stage.summons.estimate_mhz = 50_000 + (step - 55) / 2,
+                100 => stage.summons.estimate_mhz = 49_950,
+                110 => stage.summons.estimate_mhz = 50_000,
+                125 => stage.strike(1, 4..9, DeviceEffect::Stuck { hz: 50.1 }),
+                135 => stage.strike(2, 7..14, DeviceEffect::Rate { interval: Interval::Ms50 }),
+                180 => stage.summons.quota = Vote::NOMINAL_QUOTA,
+                _ => {}
+            }
+            stage.run_ms(50);
+            naps += (0..20).filter(|&home| stage.shard.world.network.naps.has(home)).count();
+        }
+        stage.votes.sort();
+        (stage.votes, naps)
+    });
+    assert!(napping.1 > awake.1 + 800, "{} naps against {}", napping.1, awake.1);
+    assert_eq!(awake.0.len(), napping.0.len());
+    assert_eq!(awake.0.iter().zip(&napping.0).find(|(awake, napping)| awake != napping), None);
 }
