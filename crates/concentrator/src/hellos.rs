@@ -11,6 +11,8 @@ use nordlicht_core::Mono;
 use nordlicht_core::pacer::{Allowance, HELLO_DATAGRAMS, SCOUTS};
 use nordlicht_wire::{Hello, Kind, MAX_DATAGRAM, Notice, Says};
 
+/// The hellos in a full datagram.
+const FIT: usize = MAX_DATAGRAM / Hello::LEN;
 /// Enough for neighbours that greet together to share a datagram. A hello's wait skews its device's clock by half as much.
 const LINGER: Duration = Duration::from_millis(4);
 /// Once more datagrams of the allowance are spent than neighbours need for a routine greeting,
@@ -19,8 +21,11 @@ const ROUTINE_DATAGRAMS: u32 = 40;
 const LONG_LINGER: Duration = Duration::from_millis(25);
 /// Twice the time between commands, and less than the 900 ms after which devices greet for lack of them.
 const COMMAND_SILENCE: Duration = Duration::from_millis(700);
-/// A device whose hello has been dropped tries again within this time, and so do a relay's other devices.
+/// A device whose hello has gone unanswered tries again within this time.
 const RETRY: Duration = Duration::from_millis(3400);
+
+/// So often it compares the welcomes with the hellos. Few of those are then still on their way.
+const TALLY: Duration = Duration::from_millis(400);
 
 /// A datagram that is paid for, and takes more hellos.
 struct Open {
@@ -37,6 +42,8 @@ pub struct Hellos {
     pressed_until: Mono,
     silent_from: Mono,
     uplink: Uplink,
+    /// Since when it counts, the hellos that have left, and the welcomes.
+    tally: (Mono, usize, usize),
 }
 
 /// What it knows of its way to the relays.
@@ -51,7 +58,7 @@ enum Uplink {
 
 impl Default for Hellos {
     fn default() -> Self {
-        let (open, pressed_until, silent_from) = Default::default();
+        let (open, pressed_until, silent_from, tally) = Default::default();
         Self {
             open,
             datagrams: HELLO_DATAGRAMS,
@@ -59,6 +66,7 @@ impl Default for Hellos {
             pressed_until,
             silent_from,
             uplink: Uplink::Answered,
+            tally,
         }
     }
 }
@@ -85,7 +93,8 @@ impl Hellos {
             }
             return None;
         }
-        if !self.bundle(now, relay, frame, send) {
+        let lacks_welcomes = self.lacks_welcomes(now);
+        if !self.bundle(now, relay, frame, send) || lacks_welcomes {
             self.pressed_until = now + RETRY;
         }
         let hello = Hello::peek(frame).ok()?;
@@ -103,7 +112,7 @@ impl Hellos {
     #[inline]
     pub fn on_received(&mut self, now: Mono, kind: Kind) {
         match kind {
-            Kind::Welcome => self.uplink = Uplink::Answered,
+            Kind::Welcome => (self.uplink, self.tally.2) = (Uplink::Answered, self.tally.2 + 1),
             Kind::Command => self.silent_from = now + COMMAND_SILENCE,
             _ => {}
         }
@@ -120,6 +129,14 @@ impl Hellos {
     #[inline]
     pub fn next_due(&self) -> Option<Mono> {
         self.open.iter().map(|it| it.due).min()
+    }
+
+    /// Ends the tally if that is due, and says whether a quarter of its hellos went unanswered, as when relays shed them.
+    fn lacks_welcomes(&mut self, now: Mono) -> bool {
+        now.since(self.tally.0) >= TALLY && {
+            let (_, hellos, welcomes) = std::mem::replace(&mut self.tally, (now, 0, 0));
+            4 * hellos.saturating_sub(welcomes) > hellos.max(FIT)
+        }
     }
 
     /// False if the hello is dropped.
@@ -140,7 +157,7 @@ impl Hellos {
             None => return false,
         };
         self.open[place].bytes.extend_from_slice(hello);
-        if self.open[place].bytes.len() + Hello::LEN > MAX_DATAGRAM {
+        if self.open[place].bytes.len() == FIT * Hello::LEN {
             self.send(place, send);
         }
         true
@@ -149,6 +166,7 @@ impl Hellos {
     fn send(&mut self, place: usize, send: impl FnOnce(SocketAddr, &[u8])) {
         let Open { relay, bytes, .. } = self.open.swap_remove(place);
         send(relay, &bytes);
+        self.tally.1 += bytes.len() / Hello::LEN;
         if self.uplink == Uplink::Answered {
             self.uplink = Uplink::Asked;
         }
@@ -160,8 +178,6 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-
-    const FIT: usize = MAX_DATAGRAM / Hello::LEN;
 
     #[derive(Debug, Default)]
     struct Seen {
@@ -230,6 +246,15 @@ mod tests {
             let undoubted = if come.is_empty() { 0 } else { 200 * FIT };
             assert!(untold <= undoubted + SCOUTS.most_in(10) as usize, "{untold}");
         }
+    }
+
+    #[test]
+    fn it_tells_devices_to_wait_while_relays_bring_commands_and_shed_hellos() {
+        let mut hellos = Hellos::default();
+        assert_eq!(play(&mut hellos, 0..400, 1, 2, &[Kind::Command]).untold, 400);
+        assert!(play(&mut hellos, 400..1400, 1, 2, &[Kind::Command]).untold <= SCOUTS.most_in(1) as usize);
+        play(&mut hellos, 1400..6000, 1, 2, WELL);
+        assert_eq!(play(&mut hellos, 6000..7000, 1, 2, WELL).untold, 1000);
     }
 
     #[test]

@@ -57,8 +57,8 @@ pub(crate) struct Situation {
     pub lacks_acks: bool,
     pub is_unheard: bool,
     pub has_order: bool,
-    /// Commands come by its usual way, and count it by a ticket that is not overdue. That way then works, whatever becomes
-    /// of its acks and of single hellos. So it neither hurries nor leaves its concentrator.
+    /// Commands come by its usual way, and count it by a ticket that is not overdue. So one unanswered hello is
+    /// no cause to leave its concentrator: that relay may be dead.
     pub is_served: bool,
     /// It holds an order by a ticket that is [overdue](Greeter::overdue_from).
     pub lacks_new_ticket: bool,
@@ -186,11 +186,16 @@ impl Greeter {
         self.pending != 0
     }
 
-    /// How much it needs the answers that it lacks.
-    pub fn need_to_repeat(&self, is_served: bool) -> Need {
+    /// Whether its last greeting went to a concentrator, and has brought neither a welcome nor a notice.
+    fn is_ignored(&self) -> bool {
+        self.misses > 0 && self.sent[0].bundled && !self.sent[0].is_told_to_wait
+    }
+
+    /// How much it needs the answers that it lacks. A concentrator may bring commands and still take none of its frames.
+    pub fn need_to_repeat(&self, is_served: bool, lacks_acks: bool) -> Need {
         match self.pending {
             0 => Need::Routine,
-            _ if is_served => self.unmet.max(Need::Unhurried),
+            _ if is_served && !(lacks_acks && self.is_ignored()) => self.unmet.max(Need::Unhurried),
             _ => Need::Urgent,
         }
     }
@@ -231,10 +236,9 @@ impl Greeter {
             *situation;
         let detour = DETOURS[usize::from(seat.is_none())];
         let doubts_concentrator = self.direct_answers > 0
-            || lacks_acks && !situation.is_served && (has_order || is_active)
+            || lacks_acks && (!situation.is_served || self.missed == BOTH) && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
-        let has_failed = self.misses > 0 && self.sent[0].bundled && !self.sent[0].is_told_to_wait;
-        let bundled = has_concentrator && !(has_failed && doubts_concentrator);
+        let bundled = has_concentrator && !(self.is_ignored() && doubts_concentrator);
         let asked =
             if is_active || !bundled || situation.lacks_new_ticket { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.

@@ -143,7 +143,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             need: if *is_turned_away {
                 Need::Unhurried
             } else {
-                cause.max(greeter.need_to_repeat(is_served))
+                cause.max(greeter.need_to_repeat(is_served, self.lacks_acks(now)))
             },
             seat: self.schedule.synced.then_some(self.seat),
             is_active,
