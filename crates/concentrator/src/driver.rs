@@ -12,7 +12,7 @@ use anyhow::Context;
 use nordlicht_core::{Mono, lock};
 use nordlicht_device::Lane;
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{FeederRegion, Hello, Kind, frames, unwrap_envelope};
+use nordlicht_wire::{FeederRegion, Hello, Kind, Notice, Says, frames, unwrap_envelope};
 
 use crate::directory::Directory;
 use crate::upstream::Upstream;
@@ -126,7 +126,12 @@ impl Concentrator<'_> {
                         bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
                     },
                 );
-                outcome.unwrap_or_else(|cause| self.count(cause));
+                if let Err(cause) = outcome {
+                    self.count(cause);
+                    let hello = unwrap_envelope(datagram).filter(|_| matches!(cause, Cause::SeatTaken));
+                    let barred = hello.and_then(|(_, hello)| Notice::about(hello, Says::Barred));
+                    barred.iter().for_each(|it| notices.push(from, &it.frame()));
+                }
             }
             directory.hellos.flush(now, |to, bundle| self.greet(now, to, bundle, &mut uplinks[2].2));
             let hellos_due = directory.hellos.next_due();

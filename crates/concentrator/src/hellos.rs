@@ -97,14 +97,13 @@ impl Hellos {
         if !self.bundle(now, relay, frame, send) || lacks_welcomes {
             self.pressed_until = now + RETRY;
         }
-        let hello = Hello::peek(frame).ok()?;
+        let wait = Notice::about(frame, Says::Wait)?;
         let is_doubted = now < self.pressed_until || now >= self.silent_from;
         let lets_go = match self.uplink {
             Uplink::Answered => false,
             Uplink::Asked => is_doubted && self.scouts.take(now),
             Uplink::Broken => true,
         };
-        let wait = Notice { says: Says::Wait, device: hello.device, counter: hello.counter };
         (is_doubted && !lets_go).then(|| wait.frame())
     }
 

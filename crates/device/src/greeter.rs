@@ -1,6 +1,6 @@
 //! When a device sends a hello, to whom, and whether through its concentrator.
 
-use nordlicht_wire::{Hello, Meter, Seat, WINDOW_MS, Window, phase_ms};
+use nordlicht_wire::{Hello, Meter, Notice, Says, Seat, WINDOW_MS, Window, phase_ms};
 
 use crate::DeviceTime;
 use crate::tickets::{Stub, Watts, least};
@@ -57,8 +57,8 @@ pub(crate) struct Situation {
     pub lacks_acks: bool,
     pub is_unheard: bool,
     pub has_order: bool,
-    /// Commands come by its usual way, and count it by a ticket that is not overdue. So one unanswered hello is
-    /// no cause to leave its concentrator: that relay may be dead.
+    /// Commands come by its usual way, and count it by a ticket that is not overdue. That way then works, whatever becomes
+    /// of its acks and of single hellos. So it neither hurries nor leaves its concentrator.
     pub is_served: bool,
     /// It holds an order by a ticket that is [overdue](Greeter::overdue_from).
     pub lacks_new_ticket: bool,
@@ -117,8 +117,8 @@ pub(crate) struct Greeter {
     next_relay: u8,
     /// Tries that were answered directly, since one was answered through the concentrator.
     pub direct_answers: u8,
-    /// It has greeted directly since then. So commands may come directly too, and say nothing of its concentrator.
-    pub has_detoured: bool,
+    /// It has greeted directly since then, or has been barred. Commands then don't show that the concentrator serves it.
+    pub is_estranged: bool,
     /// The usual one. 0 until it has been measured.
     pub round_trip_ms: u8,
 }
@@ -186,16 +186,11 @@ impl Greeter {
         self.pending != 0
     }
 
-    /// Whether its last greeting went to a concentrator, and has brought neither a welcome nor a notice.
-    fn is_ignored(&self) -> bool {
-        self.misses > 0 && self.sent[0].bundled && !self.sent[0].is_told_to_wait
-    }
-
-    /// How much it needs the answers that it lacks. A concentrator may bring commands and still take none of its frames.
-    pub fn need_to_repeat(&self, is_served: bool, lacks_acks: bool) -> Need {
+    /// How much it needs the answers that it lacks.
+    pub fn need_to_repeat(&self, is_served: bool) -> Need {
         match self.pending {
             0 => Need::Routine,
-            _ if is_served && !(lacks_acks && self.is_ignored()) => self.unmet.max(Need::Unhurried),
+            _ if is_served => self.unmet.max(Need::Unhurried),
             _ => Need::Urgent,
         }
     }
@@ -236,9 +231,10 @@ impl Greeter {
             *situation;
         let detour = DETOURS[usize::from(seat.is_none())];
         let doubts_concentrator = self.direct_answers > 0
-            || lacks_acks && (!situation.is_served || self.missed == BOTH) && (has_order || is_active)
+            || lacks_acks && !situation.is_served && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
-        let bundled = has_concentrator && !(self.is_ignored() && doubts_concentrator);
+        let has_failed = self.misses > 0 && self.sent[0].bundled && !self.sent[0].is_told_to_wait;
+        let bundled = has_concentrator && !(has_failed && doubts_concentrator);
         let asked =
             if is_active || !bundled || situation.lacks_new_ticket { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.
@@ -260,7 +256,7 @@ impl Greeter {
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
         self.unmet = self.unmet.max(situation.need);
-        self.has_detoured |= has_concentrator && !bundled;
+        self.is_estranged |= has_concentrator && !bundled;
         self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
         self.tries = self.tries.wrapping_add(attempt.elsewhere.into());
         attempt
@@ -277,15 +273,18 @@ impl Greeter {
         attempt.awaited &= !(1 << relay);
         if !core::mem::replace(&mut attempt.is_answered, true) {
             self.direct_answers = if attempt.bundled { 0 } else { self.direct_answers.saturating_add(1) };
-            self.has_detoured &= !attempt.bundled;
+            self.is_estranged &= !attempt.bundled;
         }
         self.missed &= !(u8::from(!attempt.elsewhere) << relay);
         self.misses = 0;
         Some((relay, before))
     }
 
-    pub fn on_told_to_wait(&mut self, counter: u32) {
-        self.sent[0].is_told_to_wait |= counter >> 1 == self.sent[0].serial;
+    pub fn on_notice(&mut self, Notice { says, counter, .. }: Notice) {
+        if counter >> 1 == self.sent[0].serial {
+            self.sent[0].is_told_to_wait |= says == Says::Wait;
+            self.is_estranged |= says == Says::Barred;
+        }
     }
 
     /// Another relay has taken this one's place. It is the next to be asked.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_concentrator::{Bundler, Directory, FanOuts, Hellos};
 use nordlicht_core::{Mono, Role};
-use nordlicht_wire::{FeederId, Kind, frames};
+use nordlicht_wire::{FeederId, Kind, Notice, Says, frames};
 
 use crate::network::{Network, Payload};
 use crate::party::End;
@@ -49,7 +49,9 @@ impl Substation {
                 for (kind, frame) in frames(bytes).flatten() {
                     let mut send = sender(feeder, self.port, network);
                     if self.directory.on_frame(now, from.address(), kind, frame).is_err() {
-                        continue;
+                        Notice::about(frame, Says::Barred)
+                            .iter()
+                            .for_each(|it| send(from.address(), &it.frame()));
                     } else if !Hellos::takes(kind) {
                         self.bundler.push(now, *server, frame, send);
                     } else if let Some(wait) = self.directory.hellos.push(now, *server, frame, &mut send) {

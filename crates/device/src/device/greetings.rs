@@ -119,7 +119,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let is_unheard = unheard_for(ACK_SILENCE_MS);
         let has_order = self.order(now).is_some();
         let lacks_new_ticket = has_order && now >= greeter.overdue_from(self.orders.ticket);
-        let is_served = has_order && !is_starved && !lacks_new_ticket && !greeter.has_detoured;
+        let is_served = has_order && !is_starved && !lacks_new_ticket && !greeter.is_estranged;
         let cause = if lacks_commands || direct_answers == 1 {
             Need::Urgent
         } else if greeter.owes_baseline(is_unheard)
@@ -143,7 +143,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             need: if *is_turned_away {
                 Need::Unhurried
             } else {
-                cause.max(greeter.need_to_repeat(is_served, self.lacks_acks(now)))
+                cause.max(greeter.need_to_repeat(is_served))
             },
             seat: self.schedule.synced.then_some(self.seat),
             is_active,
@@ -269,8 +269,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     pub(super) fn on_notice(&mut self, notice: Notice) {
-        if notice.says == Says::Wait && notice.device == self.contacts().id {
-            self.contacts_mut().greeter.on_told_to_wait(notice.counter);
+        if notice.device == self.contacts().id {
+            self.contacts_mut().greeter.on_notice(notice);
         }
     }
 

@@ -49,6 +49,19 @@ fn a_notice_about_another_hello_does_not_keep_it_from_going_direct() {
 }
 
 #[test]
+fn it_leaves_a_concentrator_that_brings_commands_and_says_that_it_is_barred() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.answers = [true, false];
+    for _ in 0..36 {
+        bench.hellos(1, [false, true]);
+        let barred =
+            bench.wires.sent.iter().filter(|it| it.1).find_map(|it| Notice::about(&it.2, Says::Barred));
+        barred.into_iter().for_each(|it| bench.receive(&it.frame()));
+    }
+    assert!(!bench.device.attachment().unwrap().1.bundled);
+}
+
+#[test]
 fn reminders_take_the_way_of_their_hellos() {
     let mut bench = Bench::served(SEAT, 0);
     bench.version = 2 * Reminder::LEAP;
@@ -121,34 +134,31 @@ fn the_death_of_a_relay_or_a_silence_of_commands_is_no_event_for_a_fleet() {
 }
 
 #[test]
-fn while_commands_come_neither_late_acks_nor_a_dead_relay_make_it_hurry_or_go_direct() {
-    // Whether the live relay answers, whether the concentrator says to wait, and the most greetings in 25 s.
-    for (answers, tells_to_wait, most) in [(true, true, 10), (false, true, 10), (true, false, 18)] {
-        for rank in [0, u8::MAX] {
-            let mut bench = Bench::served(SEAT, rank);
-            (bench.answers[1], bench.tells_to_wait, bench.dead) = (answers, tells_to_wait, vec![2]);
-            let mut greetings = 0;
-            for _ in 0..128 {
-                greetings += usize::from(bench.hellos(1, [false, true]) != [0]);
-                assert!(
-                    bench
-                        .wires
-                        .sent
-                        .iter()
-                        .all(|(_, bundled, frame)| *bundled || Hello::peek(frame).is_err())
-                );
-            }
-            assert!((7..=most).contains(&greetings), "{greetings} for {rank}, {answers}, {tells_to_wait}");
+fn while_commands_come_neither_late_acks_nor_unanswered_hellos_make_it_hurry_or_go_direct() {
+    for (rank, answers) in
+        [(u8::MAX, [true; 2]), (0, [true; 2]), (u8::MAX, [true, false]), (0, [true, false])]
+    {
+        let mut bench = Bench::served(SEAT, rank);
+        (bench.answers, bench.dead) = (answers, vec![2]);
+        let mut greetings = 0;
+        for _ in 0..128 {
+            greetings += usize::from(bench.hellos(1, [false, true]) != [0]);
+            assert!(
+                bench.wires.sent.iter().all(|(_, bundled, frame)| *bundled || Hello::peek(frame).is_err())
+            );
         }
+        assert!((7..=10).contains(&greetings), "{greetings} for {rank}, {answers:?}");
     }
 }
 
 #[test]
-fn it_leaves_a_concentrator_that_only_brings_commands_within_seconds() {
+fn it_leaves_a_concentrator_that_only_brings_commands_before_its_ticket_ends() {
     let mut bench = Bench::served(SEAT, u8::MAX);
     bench.answers = [true, false];
-    bench.hellos(36, [false, true]);
-    assert!(!bench.device.attachment().unwrap().1.bundled);
+    for _ in 0..400 {
+        bench.hellos(1, [false, true]);
+        assert!(bench.activation().is_some());
+    }
 }
 
 #[test]
