@@ -26,16 +26,16 @@ impl Controller {
     ) {
         let (Some(time), Some(map)) = (self.member.sure_time(now), self.member.map()) else { return };
         let Some(region) = self.regions.get_mut(&id) else { return };
-        let Some(first) = loads.first() else { return };
+        let Some((feeder, summed)) = loads.first() else { return };
         if from == Role::Aggregator {
-            let age = Duration::from_micros(time.0.saturating_sub(first.time.0));
+            let age = Duration::from_micros(time.0.saturating_sub(summed.0));
             region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
         }
         let fingerprint = FxBuildHasher.hash_one(loads.bytes());
-        let taken = self.taken_loads.entry(first.feeder).or_default();
+        let taken = self.taken_loads.entry(feeder).or_default();
         if taken.0 != fingerprint && !(region.is_at_ease(now) && now < taken.1 + AT_EASE) {
             let owned = region.owners.sift(map, loads);
-            if owned.first() == Some(&first) {
+            if owned.first().is_some_and(|it| it.feeder == feeder) {
                 *taken = (fingerprint, now);
             }
             region.steering.on_loads(now, time, &owned);

@@ -14,9 +14,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Mono;
@@ -33,6 +35,8 @@ const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 /// A register has sent so many returns when the last command from before its start lapses.
 const YOUNG_ROUNDS: u32 = 22;
 
+static NO_CLAIMS: LazyLock<Claims> = LazyLock::new(Claims::default);
+
 /// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
 pub struct Census {
@@ -40,7 +44,7 @@ pub struct Census {
     feeders: Vec<Feeder>,
     ids: Vec<FeederId>,
     /// Each feeder's relays, by the map.
-    placed: BTreeMap<FeederId, [u16; 2]>,
+    placed: FxHashMap<FeederId, [u16; 2]>,
     next_mark: Mono,
     rolls: BTreeMap<u32, Roll>,
     counted: Vec<Counted>,
@@ -111,14 +115,14 @@ impl Census {
     }
 
     /// The claims of the feeder's counted devices, each at least once.
-    pub fn of(&self, feeder: FeederId) -> Claims {
-        self.feeder(feeder).map_or_else(Claims::default, |it| *it.sum.as_deref().unwrap_or(&it.fullest))
+    pub fn of(&self, feeder: FeederId) -> &Claims {
+        self.feeder(feeder).map_or(&NO_CLAIMS, |it| it.sum.as_deref().unwrap_or(&it.fullest))
     }
 
     /// The same, unless that may count devices twice. It is then the fullest single return. Only a push may be sized by
     /// a count that is too high: twice the demand would call for relief.
-    pub fn once(&self, feeder: FeederId) -> Claims {
-        self.feeder(feeder).map_or_else(Claims::default, |it| it.fullest)
+    pub fn once(&self, feeder: FeederId) -> &Claims {
+        self.feeder(feeder).map_or(&NO_CLAIMS, |it| &it.fullest)
     }
 
     /// Those that are needed most come first.
@@ -164,7 +168,7 @@ impl Census {
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
         for it in returns {
             if !self.is_superseded(now, relay, &it) {
-                self.take(now, relay, it);
+                self.take(now, relay, &it);
             }
         }
     }
@@ -208,12 +212,12 @@ impl Census {
             let has_more = |it: &Return| last.covers.iter().any(|new| it.up_to(new.roll) < Some(new.up_to));
             let is_news = |it: &Return| it.round < last.round || it.round == last.round && has_more(it);
             if known.find(|it| it.last.register == last.register).is_none_or(|it| is_news(&it.last)) {
-                self.take(Mono(now.0.saturating_sub(1000 * u64::from(age_ms))), relay, last);
+                self.take(Mono(now.0.saturating_sub(1000 * u64::from(age_ms))), relay, &last);
             }
         }
     }
 
-    fn take(&mut self, came: Mono, relay: u16, it: Return) {
+    fn take(&mut self, came: Mono, relay: u16, it: &Return) {
         let place = self.ids.binary_search(&it.feeder).unwrap_or_else(|place| {
             self.ids.insert(place, it.feeder);
             self.feeders.insert(place, Feeder::default());
@@ -221,18 +225,33 @@ impl Census {
         });
         let known = &mut self.feeders[place].returns;
         let place = known.binary_search_by_key(&(relay, it.register), |it| (it.relay, it.last.register));
-        let before = place.ok().map(|place| &known[place]);
-        let same = before.filter(|before| before.last.claims == it.claims).map(|before| before.claims);
-        let is_overtaken = before.is_some_and(|before| it.round < before.last.round);
-        let Some(claims) = same.or_else(|| it.claims.decode()).filter(|_| !is_overtaken) else { return };
-        for cover in &it.covers {
-            self.rolls.entry(cover.roll).or_insert(Roll { since: Some(came), named: 0 });
+        let mut note_rolls = || {
+            for cover in &it.covers {
+                self.rolls.entry(cover.roll).or_insert(Roll { since: Some(came), named: 0 });
+            }
+        };
+        let before = match place {
+            Ok(place) => &mut known[place],
+            Err(place) => {
+                let Some(claims) = it.claims.decode() else { return };
+                note_rolls();
+                return known.insert(place, Known { relay, came, last: it.clone(), claims, is_used: false });
+            }
+        };
+        if it.round < before.last.round {
+            return;
         }
-        let new = Known { relay, came, last: it, claims, is_used: false };
-        match place {
-            Ok(place) => known[place] = new,
-            Err(place) => known.insert(place, new),
+        // Most returns repeat the last one's claims and rolls, so they touch little of it.
+        if before.last.claims != it.claims {
+            let Some(claims) = it.claims.decode() else { return };
+            before.claims = claims;
+            before.last.claims = it.claims.clone();
         }
+        if before.last.covers.iter().map(|it| it.roll).ne(it.covers.iter().map(|it| it.roll)) {
+            note_rolls();
+        }
+        before.last.covers.clone_from(&it.covers);
+        (before.came, before.last.round, before.is_used) = (came, it.round, false);
     }
 
     /// Call it about ten times a second.
@@ -296,14 +315,15 @@ impl Feeder {
         let newest = returns.iter().map(|it| it.came).max().expect("a feeder has a return");
         let is_silent = |came: Mono| newest >= came + SILENCE;
         let heard = || returns.iter().filter(|it| !is_silent(it.came)).map(|it| &it.last);
-        let lacks =
-            |it: &Return, cover: &Cover, due: u32| it.up_to(cover.roll).unwrap_or(0) < cover.up_to.min(due);
-        let lacks_due = |it: &Return, other: &Return| {
+        let lacks = |it: &Covers, cover: &Cover, due: u32| {
+            it.iter().find(|it| it.roll == cover.roll).map_or(0, |it| it.up_to) < cover.up_to.min(due)
+        };
+        let lacks_due = |it: &Covers, other: &Return| {
             other.covers.iter().any(|cover| lacks(it, cover, marked(&self.marks[0], cover.roll)))
         };
-        let is_behind = |it: &Return| heard().any(|other| lacks_due(it, other));
-        let lacks_named = |it: &Return, Known { came, last: other, .. }: &Known| {
-            other.covers.iter().any(|cover| {
+        let is_behind = |it: &Return| heard().any(|other| lacks_due(&it.covers, other));
+        let lacks_named = |it: &Covers, Known { came, last: other, .. }: &Known| {
+            other.covers.iter().filter(|cover| lacks(it, cover, u32::MAX)).any(|cover| {
                 let Roll { since, named } = rolls[&cover.roll];
                 // The first tickets of a roll whose relay died at once are not worth counting all others twice.
                 let has_lasted = since.is_none_or(|since| since + SILENCE < *came) || !is_silent(*came);
@@ -313,36 +333,37 @@ impl Feeder {
             })
         };
         let rank = |Known { came, last: it, .. }: &&Known| {
-            let goes_back = returns.iter().any(|other| lacks_named(it, other));
+            let goes_back = returns.iter().any(|other| lacks_named(&it.covers, other));
             (is_silent(*came), goes_back, is_behind(it), Reverse(it.covers.len()))
         };
         let best = returns.iter().min_by_key(rank).expect("a feeder has a return");
-        let mut united = best.last.clone();
+        let mut united = best.last.covers.clone();
         let mut others = SmallVec::<[_; 4]>::from_iter(returns);
-        let (mut fullest, mut sum) = (best.claims, None);
+        let (fullest, sum) = (&mut self.fullest, &mut self.sum);
+        (*fullest, *sum) = (best.claims, None);
         let mut used = SmallVec::<[_; 4]>::from_slice(&[best.last.register]);
         others.sort_by_key(|it| Reverse(it.came));
         for known @ Known { came, last: other, claims, .. } in others {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
                 **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
-                if has_far_more(claims.seats, &fullest) {
-                    fullest = Claims { joined: fullest.joined, ..*claims };
+                if has_far_more(claims.seats, fullest) {
+                    *fullest = Claims { joined: fullest.joined, ..*claims };
                 }
                 used.push(other.register);
-                united.covers.extend_from_slice(&other.covers);
-                united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
-                united.covers.dedup_by_key(|cover| cover.roll);
+                united.extend_from_slice(&other.covers);
+                united.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
+                united.dedup_by_key(|cover| cover.roll);
             }
         }
         // Either relay may die next, so a new ticket waits for both. One that is behind holds nothing up.
         for it in heard().filter(|it| !is_behind(it)) {
-            for cover in &mut united.covers {
-                let copied = it.up_to(cover.roll).unwrap_or(u32::MAX);
-                cover.up_to = cover.up_to.min(copied.max(rolls[&cover.roll].named));
+            for cover in &mut united {
+                if let Some(copied) = it.up_to(cover.roll).filter(|copied| *copied < cover.up_to) {
+                    cover.up_to = cover.up_to.min(copied.max(rolls[&cover.roll].named));
+                }
             }
         }
         self.returns.iter_mut().for_each(|it| it.is_used = used.contains(&it.last.register));
-        (self.fullest, self.sum) = (fullest, sum);
-        united.covers
+        united
     }
 }

@@ -12,6 +12,7 @@ pub struct Mono(pub u64);
 
 impl Mono {
     /// Zero if `earlier` is not earlier.
+    #[inline]
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
@@ -20,6 +21,7 @@ impl Mono {
 impl Add<Duration> for Mono {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_micros() as u64))
     }

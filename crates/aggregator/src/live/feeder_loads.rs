@@ -76,12 +76,12 @@ pub struct FeederLoads {
 
 impl FeederLoads {
     pub fn on_loads(&mut self, now: Mono, map: &ClusterMap, list: &LoadList) {
-        let Some(first) = list.first() else { return };
-        if self.read.get(&first.feeder).is_some_and(|read| now < *read + READ_EVERY) {
+        let Some((first, _)) = list.first() else { return };
+        if self.read.get(&first).is_some_and(|read| now < *read + READ_EVERY) {
             return;
         }
         for load in self.owners.sift(map, list) {
-            if load.feeder == first.feeder {
+            if load.feeder == first {
                 self.read.insert(load.feeder, now);
             }
             // A new gateway's first loads lack devices, and one way may be slower than another.

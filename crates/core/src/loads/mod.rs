@@ -7,14 +7,14 @@ mod owners;
 
 use std::collections::BTreeMap;
 
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use self::legacy::UnjoinedLoad;
 pub use self::owners::Owners;
 use crate::message::control::{ControlMessage, Load};
 use crate::message::packed::Packed;
-use crate::{Message, NodeId, Outbox};
+use crate::{ClusterTime, Message, NodeId, Outbox};
 
 /// For each node, its regions in rising order.
 pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
@@ -45,11 +45,9 @@ impl LoadList {
         }
     }
 
-    pub fn first(&self) -> Option<Load> {
-        match self {
-            Self::Joined(loads) => loads.iter().next(),
-            Self::Unjoined(loads) => loads.iter().next().map(Load::from),
-        }
+    /// The feeder and the time of the first load, with which that begins in either release.
+    pub fn first(&self) -> Option<(FeederId, ClusterTime)> {
+        postcard::from_bytes(self.bytes()).ok()
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -100,7 +98,6 @@ pub fn send_loads(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ClusterTime;
     use crate::message::Lane;
     use crate::message::control::{Holding, Joined, Part};
     use crate::message::power::Headroom;
@@ -147,6 +144,7 @@ mod tests {
         assert_eq!(Packed::lists([load])[0].unpack::<Tenure>(), (vec![load], None));
         for loads in lists {
             assert_eq!(loads.unpack(), (loads.iter().collect(), Some(tenure)));
+            assert_eq!(LoadList::Joined(loads.clone()).first(), Some((load.feeder, load.time)));
             let message = Message::Control(ControlMessage::Loads { region: RegionId::MAX, loads });
             assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);
         }

@@ -1,8 +1,7 @@
 //! Whose loads count.
 
-use std::collections::BTreeMap;
-
 use nordlicht_wire::FeederId;
+use rustc_hash::FxHashMap;
 
 use super::{LoadList, Tenure};
 use crate::ClusterMap;
@@ -12,7 +11,7 @@ use crate::message::control::Load;
 ///
 /// A gateway that has missed its deposition goes on sending loads, in which the devices that have left it look silent.
 #[derive(Default)]
-pub struct Owners(BTreeMap<FeederId, Tenure>);
+pub struct Owners(FxHashMap<FeederId, Tenure>);
 
 impl Owners {
     fn admits(&mut self, map: &ClusterMap, feeder: FeederId, sender: Tenure) -> bool {

@@ -73,7 +73,7 @@ fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Option<T> {
 
 /// A value that is sent again and again, and seldom changes. Comparing it is far cheaper than decoding it.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Encoded<T>(SmallVec<[u8; 96]>, PhantomData<T>);
+pub struct Encoded<T>(SmallVec<[u8; 128]>, PhantomData<T>);
 
 impl<T> Clone for Encoded<T> {
     fn clone(&self) -> Self {
@@ -96,9 +96,7 @@ impl<T: Serialize + Default> Default for Encoded<T> {
 impl<T: DeserializeOwned> Encoded<T> {
     /// Up to eight numbers at its end, which an earlier release doesn't send, are read as 0.
     pub fn decode(&self) -> Option<T> {
-        let mut bytes = self.0.clone();
-        bytes.extend([0; 8]);
-        postcard::from_bytes(&bytes).ok()
+        postcard::from_bytes(&self.0).or_else(|_| postcard::from_bytes(&[&self.0[..], &[0; 8]].concat())).ok()
     }
 }
 

@@ -124,6 +124,7 @@ impl Headroom {
 }
 
 impl std::ops::AddAssign for Headroom {
+    #[inline]
     fn add_assign(&mut self, other: Self) {
         self.up_w += other.up_w;
         self.down_w += other.down_w;
@@ -131,6 +132,7 @@ impl std::ops::AddAssign for Headroom {
 }
 
 impl std::iter::Sum for Headroom {
+    #[inline]
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         let mut sum = Self::default();
         parts.for_each(|part| sum += part);
