@@ -1,14 +1,14 @@
 //! How many hellos a concentrator passes on, and which devices it tells to wait.
 //!
 //! **Invariant:** whatever its devices and the servers do, it sends the relays no more datagrams of hellos than
-//! [`HELLO_DATAGRAMS`] allows, and leaves no more devices to try the direct way than [`SCOUTS`] does. Only when one of
+//! [`HELLO_DATAGRAMS`] and [`HELLO_RESERVE`] allow, and leaves no more devices to try the direct way than [`SCOUTS`] does. Only when one of
 //! those reports that the relays answer, and they don't answer the concentrator, does it let all go.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_core::pacer::{Allowance, HELLO_DATAGRAMS, SCOUTS};
+use nordlicht_core::pacer::{Allowance, HELLO_DATAGRAMS, HELLO_RESERVE, SCOUTS};
 use nordlicht_wire::{Hello, Kind, MAX_DATAGRAM, Notice, Says};
 
 /// The hellos in a full datagram.
@@ -24,6 +24,8 @@ const COMMAND_SILENCE: Duration = Duration::from_millis(700);
 /// A device whose hello has gone unanswered tries again within this time.
 const RETRY: Duration = Duration::from_millis(3400);
 
+/// Welcomes are no further apart while relays keep up with a storm.
+const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// So often it compares the welcomes with the hellos. Few of those are then still on their way.
 const TALLY: Duration = Duration::from_millis(400);
 
@@ -37,6 +39,9 @@ struct Open {
 pub struct Hellos {
     open: Vec<Open>,
     datagrams: Allowance,
+    reserve: Allowance,
+    /// Until then relays count as answering, so that the reserve is not spent in vain.
+    answered_until: Mono,
     scouts: Allowance,
     /// Until when devices have cause to doubt it although commands come, and from when for lack of commands.
     pressed_until: Mono,
@@ -58,10 +63,12 @@ enum Uplink {
 
 impl Default for Hellos {
     fn default() -> Self {
-        let (open, pressed_until, silent_from, tally) = Default::default();
+        let (open, answered_until, pressed_until, silent_from, tally) = Default::default();
         Self {
             open,
             datagrams: HELLO_DATAGRAMS,
+            reserve: HELLO_RESERVE,
+            answered_until,
             scouts: SCOUTS,
             pressed_until,
             silent_from,
@@ -111,7 +118,10 @@ impl Hellos {
     #[inline]
     pub fn on_received(&mut self, now: Mono, kind: Kind) {
         match kind {
-            Kind::Welcome => (self.uplink, self.tally.2) = (Uplink::Answered, self.tally.2 + 1),
+            Kind::Welcome => {
+                (self.uplink, self.answered_until) = (Uplink::Answered, now + ROUND_TRIP);
+                self.tally.2 += 1;
+            }
             Kind::Command => self.silent_from = now + COMMAND_SILENCE,
             _ => {}
         }
@@ -148,7 +158,7 @@ impl Hellos {
     ) -> bool {
         let place = match self.open.iter().position(|it| it.relay == relay) {
             Some(place) => place,
-            None if self.datagrams.take(now) => {
+            None if self.datagrams.take(now) || now < self.answered_until && self.reserve.take(now) => {
                 let linger = if self.datagrams.spent(now) > ROUTINE_DATAGRAMS { LONG_LINGER } else { LINGER };
                 self.open.push(Open { relay, due: now + linger, bytes: Vec::with_capacity(MAX_DATAGRAM) });
                 self.open.len() - 1
@@ -227,8 +237,8 @@ mod tests {
     }
 
     #[test]
-    fn every_device_can_greet_at_once_or_greet_both_relays_in_each_third_second() {
-        for (ms, each_ms) in [(200, 10), (20_000, 1)] {
+    fn every_device_can_boot_at_once_or_greet_both_relays_in_each_third_second() {
+        for (ms, each_ms) in [(200, 40), (20_000, 1)] {
             let mut hellos = Hellos::default();
             assert_eq!(play(&mut hellos, 0..ms, each_ms, 2, WELL).untold as u64, ms * u64::from(each_ms));
         }
@@ -239,10 +249,12 @@ mod tests {
         for (relays, come) in [(2, WELL), (2, &[][..]), (30, &[Kind::Command]), (5000, &[])] {
             let Seen { datagrams, passed, untold } =
                 play(&mut Hellos::default(), 0..10_000, 20, relays, come);
-            assert!((1000..=HELLO_DATAGRAMS.most_in(10) as usize).contains(&datagrams), "{datagrams}");
+            let reserve = if come == WELL { HELLO_RESERVE.most_in(10) } else { 0 };
+            let most = (HELLO_DATAGRAMS.most_in(10) + reserve) as usize;
+            assert!((most - 20..=most).contains(&datagrams), "{datagrams}");
             assert!(relays > 2 || passed == FIT * datagrams || passed > 18 * datagrams, "{passed}");
             // Until the first is dropped, commands give devices no cause to doubt it.
-            let undoubted = if come.is_empty() { 0 } else { 200 * FIT };
+            let undoubted = if come.is_empty() { 0 } else { (200 + reserve as usize) * FIT };
             assert!(untold <= undoubted + SCOUTS.most_in(10) as usize, "{untold}");
         }
     }

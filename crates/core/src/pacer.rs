@@ -7,6 +7,8 @@ use crate::Mono;
 /// The datagrams of hellos that a concentrator may send. Each holds 20, so all of its devices can greet at once, and
 /// then once a second.
 pub const HELLO_DATAGRAMS: Allowance = Allowance::new(100, 150);
+/// Those that it may send beyond that while relays answer: enough for all of its devices to boot, with four hellos each.
+pub const HELLO_RESERVE: Allowance = Allowance::new(4, 400);
 /// The devices that a concentrator leaves to greet directly while no relay answers it.
 pub const SCOUTS: Allowance = Allowance::new(8, 8);
 

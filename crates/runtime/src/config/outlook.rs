@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::Role;
-use nordlicht_core::pacer::{HELLO_DATAGRAMS, SCOUTS};
+use nordlicht_core::pacer::{HELLO_DATAGRAMS, HELLO_RESERVE, SCOUTS};
 use nordlicht_core::panel::MEMBERS;
 
 use super::{ClusterSpec, Retention};
@@ -240,8 +240,10 @@ impl ClusterSpec {
         let concentrators = needed.max(self.concentrators.len() as u64);
         let votes = 5 * devices.min(u64::from(self.fleet.regions) * u64::from(MEMBERS));
         // A scout greets both relays, and so does a direct device, in every fourth window at most.
-        let [per_s, at_once] =
-            [HELLO_DATAGRAMS.per_s + 2 * SCOUTS.per_s, HELLO_DATAGRAMS.burst + 2 * SCOUTS.burst];
+        let [per_s, at_once] = [
+            HELLO_DATAGRAMS.per_s + HELLO_RESERVE.per_s + 2 * SCOUTS.per_s,
+            HELLO_DATAGRAMS.burst + HELLO_RESERVE.burst + 2 * SCOUTS.burst,
+        ];
         [
             votes + concentrators * u64::from(per_s),
             concentrators * u64::from(at_once),

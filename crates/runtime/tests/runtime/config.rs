@@ -73,7 +73,7 @@ fn gateways_that_could_not_carry_the_fleet_without_a_site_are_named() {
     assert!(has(&outlook.warnings, "3 gateways are too few for 4000000 devices; have at least 11"));
     assert!(has(&outlook.warnings, "3 relays are too few for 4000000 devices; have at least 12"));
     // Five eighths of 12 regions' votes, and of the allowances of 2,400 concentrators.
-    assert!(has(&outlook.notes, "a relay at most 361500 datagrams a second and 249000 more at once"));
+    assert!(has(&outlook.notes, "a relay at most 367500 datagrams a second and 849000 more at once"));
 }
 
 #[test]
