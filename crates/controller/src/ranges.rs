@@ -2,6 +2,9 @@
 //!
 //! A command has room for only so many clocks, limits and counts. Each range gets those of its own feeders, and goes only
 //! to their relays, so a region may have any number of each.
+//!
+//! A region with many relays has direct devices, each of which gets its own copy. So there a range also ends where the
+//! feeders' relays change, which makes a command a third shorter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +12,10 @@ use nordlicht_core::{Mono, RELAY_PARTING};
 use nordlicht_wire::{Counted, FeederId, Limit, MAX_COUNTED, MAX_LIMITS};
 
 const STAYS: Mono = Mono(u64::MAX);
+/// With no more relays, a region's commands are short anyway.
+const FEW_RELAYS: usize = 5;
+/// Each range costs a signature and an entry in the log, so feeders whose pairs alternate are not split by those.
+const STRETCHES_FOR_A_RELAY: usize = 3;
 
 /// What one command is for.
 #[derive(Debug, Default)]
@@ -25,6 +32,8 @@ pub struct Range<'a> {
 pub struct Carriers {
     by_feeder: BTreeMap<FeederId, BTreeMap<u16, Mono>>,
     all: BTreeMap<u16, Mono>,
+    /// The first feeder of each stretch that has one pair of relays, if ranges go by those.
+    stretches: BTreeSet<FeederId>,
 }
 
 fn present(relays: &BTreeMap<u16, Mono>, now: Mono) -> impl Iterator<Item = u16> + Clone {
@@ -35,7 +44,10 @@ impl Carriers {
     /// Takes all of the region's feeders, with their relays if they have been placed.
     pub fn configure(&mut self, now: Mono, feeders: impl Iterator<Item = (FeederId, Option<[u16; 2]>)>) {
         let mut before = std::mem::take(self).by_feeder;
+        let mut last_pair = None;
         for (feeder, pair) in feeders {
+            let sorted = pair.map(|[one, other]| [one.min(other), one.max(other)]);
+            self.stretches.extend((last_pair.replace(sorted) != Some(sorted)).then_some(feeder));
             let mut relays = before.remove(&feeder).unwrap_or_default();
             relays.retain(|_, until| now < *until);
             relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
@@ -45,13 +57,17 @@ impl Carriers {
             }
             self.by_feeder.insert(feeder, relays);
         }
+        let most = (STRETCHES_FOR_A_RELAY * self.all.len()).min(self.by_feeder.len() * 2 / 3);
+        if self.all.len() <= FEW_RELAYS || self.stretches.len() > most {
+            self.stretches.clear();
+        }
     }
 
     pub fn all(&self, now: Mono) -> impl Iterator<Item = u16> {
         present(&self.all, now)
     }
 
-    /// The fewest ranges that each fit a command with room for `most_relays`. Together they have all feeders.
+    /// Ranges that each fit a command with room for `most_relays`. Together they have all feeders.
     ///
     /// `limits` are in the order of their feeders. If one feeder has too many rolls, it gets those that are first in `counted`.
     pub fn split<'a, R: Iterator<Item = u32>>(
@@ -63,7 +79,7 @@ impl Carriers {
     ) -> Vec<Range<'a>> {
         let fits =
             |relays, limits, rolls| relays <= most_relays && limits <= MAX_LIMITS && rolls <= MAX_COUNTED;
-        if fits(self.all(now).count(), limits.len(), counted.len()) {
+        if self.stretches.is_empty() && fits(self.all(now).count(), limits.len(), counted.len()) {
             let (relays, counted) = (self.all(now).collect(), counted.to_vec());
             return vec![Range { first: 0, last: FeederId::MAX, relays, limits, counted }];
         }
@@ -80,7 +96,8 @@ impl Carriers {
             let new_rolls = rolls_of(feeder).filter(|it| !rolls.contains(it)).count();
             let limited = limits.partition_point(|it| it.feeder <= feeder);
             let is_first = self.by_feeder.keys().next() == Some(&feeder);
-            if !is_first && !fits(relays.len() + new_relays, limited, rolls.len() + new_rolls) {
+            let has_room = fits(relays.len() + new_relays, limited, rolls.len() + new_rolls);
+            if !is_first && (!has_room || self.stretches.contains(&feeder)) {
                 let (earlier, rest) = limits.split_at(limits.partition_point(|it| it.feeder < feeder));
                 close(feeder - 1, std::mem::take(&mut relays), earlier, std::mem::take(&mut rolls));
                 limits = rest;
@@ -99,6 +116,19 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn with_many_relays_each_stretch_of_one_pair_has_its_own_range() {
+        let relays_of_ranges = |pair_of: fn(u16) -> [u16; 2]| {
+            let mut carriers = Carriers::default();
+            carriers.configure(Mono(0), (0..60).map(|feeder| (feeder, Some(pair_of(feeder)))));
+            let ranges = carriers.split(Mono(1), 13, &[], (&[], |_| std::iter::empty()));
+            Vec::from_iter(ranges.iter().map(|it| it.relays.len()))
+        };
+        assert_eq!(relays_of_ranges(|it| [it / 10, (it / 10 + 1) % 6]), [2; 6]);
+        assert_eq!(relays_of_ranges(|it| [it % 6, (it + 1) % 6]), [6], "their pairs alternate");
+        assert_eq!(relays_of_ranges(|it| [it / 20, (it / 20 + 1) % 3]), [3], "they have few");
+    }
 
     #[test]
     fn each_feeder_is_in_one_range_that_fits_and_has_its_relays_its_limit_and_its_rolls() {

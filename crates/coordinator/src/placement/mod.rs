@@ -150,6 +150,9 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) 
         placements[feeder].relays = relays.place(feeder);
     }
     settle(&mut placements, |placements| relays.improve(&order, placements));
+    if format >= Format::V6 {
+        relays.gather(&map.placements, &mut placements);
+    }
     map.placements = placements;
     aggregators::place_new_regions(map, roster);
 }
@@ -186,12 +189,14 @@ pub fn replan(
     let mut placements = map.placements.clone();
     holders.repair(&order, &mut placements);
     relays.repair(&order, &mut placements);
+    relays.gather(&map.placements, &mut placements);
     if placements == map.placements {
         holders.bring_home(&order, &mut placements);
     }
     if by_choice && placements == map.placements {
         holders.improve(&order, &mut placements);
         relays.improve(&order, &mut placements);
+        relays.gather(&map.placements, &mut placements);
         // Not in `place_new_feeders`: the log's entries call that, so every release must get the same result.
         relays.share_votes(&mut placements);
     }

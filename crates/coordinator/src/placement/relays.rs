@@ -5,6 +5,9 @@
 //!
 //! Where a region needs many, as for direct devices, the busiest relay sets the time of a step. Relays then form *teams*
 //! across the sites, and each team shares a stretch of consecutive feeders evenly, so that few commands cover a region.
+//! Within that, each pair of relays gets consecutive feeders too, whose command then names no other relay.
+
+use std::collections::BTreeMap;
 
 use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
@@ -158,6 +161,52 @@ impl<'a> Relays<'a> {
         }
     }
 
+    /// Deals the pairs again that a team has just chosen for some feeders, so that each pair has a stretch of them and
+    /// keeps its load. `before` lacks the feeders that are new. The others trade only with those that had the same pair.
+    pub fn gather(&mut self, before: &[Placement], placements: &mut [Placement]) {
+        let Some(teams) = &self.teams else { return };
+        let mut groups = BTreeMap::<_, Vec<usize>>::new();
+        for (feeder, placement) in placements.iter().enumerate() {
+            let (old, region) =
+                (before.get(feeder).map(|it| it.relays), self.roster.feeders()[feeder].region);
+            if old != Some(placement.relays) {
+                groups.entry((region, teams.of_feeder[feeder], old)).or_default().push(feeder);
+            }
+        }
+        for ((.., old), mut feeders) in groups {
+            // The others were placed around the largest.
+            let all: u64 = feeders.iter().map(|&it| self.seats(it)).sum();
+            let most = 2 * all / feeders.len() as u64;
+            feeders.retain(|&it| self.seats(it) <= most);
+            let mut shares = BTreeMap::<[u16; 2], u64>::new();
+            for &feeder in &feeders {
+                let pair @ [one, other] = placements[feeder].relays;
+                let pair = if old.is_none() { [one.min(other), one.max(other)] } else { pair };
+                *shares.entry(pair).or_default() += self.seats(feeder);
+            }
+            let busiest =
+                |relays: &Self| shares.keys().flatten().map(|&it| relays.load(it)).max().unwrap_or(0);
+            let (most, chosen) = (
+                busiest(self) * 17 / 16,
+                Vec::from_iter(feeders.iter().map(|&it| (it, placements[it].relays))),
+            );
+            let (mut feeders, mut left) = (feeders.into_iter().peekable(), 0);
+            for (&pair, share) in &shares {
+                left += share.cast_signed();
+                while let Some(feeder) = feeders.next_if(|&it| self.seats(it).cast_signed() <= 2 * left) {
+                    left -= self.seats(feeder).cast_signed();
+                    self.assign_pair(feeder, &mut placements[feeder], pair);
+                }
+            }
+            // The busiest relay sets the time of a step, which matters more than a command's length.
+            if busiest(self) > most {
+                chosen
+                    .into_iter()
+                    .for_each(|(feeder, pair)| self.assign_pair(feeder, &mut placements[feeder], pair));
+            }
+        }
+    }
+
     /// A device votes through the relay that the parity of its seat names. So relays take turns at having the first
     /// device of a region's small feeders, or one of them might have all votes.
     ///
@@ -272,6 +321,10 @@ impl<'a> Relays<'a> {
         self.count(feeder, *relay, -1);
         self.count(feeder, new, 1);
         *relay = new;
+    }
+
+    fn assign_pair(&mut self, feeder: usize, placement: &mut Placement, pair: [u16; 2]) {
+        placement.relays.iter_mut().zip(pair).for_each(|(relay, new)| self.assign(feeder, relay, new));
     }
 
     fn count(&mut self, feeder: usize, relay: u16, sign: i64) {

@@ -291,7 +291,7 @@ fn hundreds_of_relays_share_a_few_regions_evenly_and_neighbours_share_theirs() {
         let founding = founding(6, relays, feeders, regions);
         let (mut map, roster) = (unplaced(&founding), &founding.roster);
         map.nodes.extend((0..3).map(|index| (Role::Controller.node(index), info(900 + index, index))));
-        place_new_feeders(&mut map, roster, Format::V4);
+        place_new_feeders(&mut map, roster, Format::NEWEST);
         for running in [usize::from(relays), usize::from(relays) * 2 / 3] {
             let (mut loads, mut ranges) =
                 (BTreeMap::<u16, u32>::new(), vec![vec![BTreeSet::new()]; regions.into()]);
@@ -310,6 +310,12 @@ fn hundreds_of_relays_share_a_few_regions_evenly_and_neighbours_share_theirs() {
                 busiest <= 1.2 && commands <= running / 8,
                 "{busiest} and {commands} with {running} of {relays}"
             );
+            let stretches_of = |region| {
+                let feeders = map.placements.iter().zip(roster.feeders()).filter(|it| it.1.region == region);
+                Vec::from_iter(feeders.map(|it| it.0.relays)).chunk_by(|a, b| a == b).count()
+            };
+            let stretches: usize = (0..regions).map(stretches_of).sum();
+            assert!(stretches <= usize::from(relays), "{stretches} with {running} of {relays}");
             (0..relays)
                 .step_by(3)
                 .for_each(|it| map.nodes.get_mut(&Role::Relay.node(it)).unwrap().state = NodeState::Down);
