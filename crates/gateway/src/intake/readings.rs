@@ -62,9 +62,14 @@ impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_> {
             self.slot.warm(later.sample.seat);
         }
         let Fresh { sample, place } = self.fresh[index];
-        if !body.and_then(Reading::valid_values_in).is_some_and(|it| self.slot.accept_valid(sample, it)) {
-            self.unusual.push(place);
+        // In a closure, this would stay a call.
+        if let Some(body) = body
+            && let Some(values) = Reading::valid_values_in(body)
+            && self.slot.accept_valid(sample, values)
+        {
+            return;
         }
+        self.unusual.push(place);
     }
 }
 
