@@ -3,7 +3,6 @@
 //! No branch and no address depends on a key or a body, and a tag is compared as a whole.
 
 use std::borrow::Borrow;
-use std::hint::black_box;
 
 use archmage::intrinsics::x86_64::*;
 use archmage::{X64V3CryptoToken, X64V4xToken, arcane, rite};
@@ -64,28 +63,18 @@ macro_rules! cipher {
             join(token, [_mm_loadu_si128(block(bytes, at)); KEYS])
         }
 
-        /// The count is hidden from the compiler, which would unroll the loop and then order the rounds to save registers.
-        /// Most would then wait for the one before.
         #[rite]
-        fn update(
-            _token: $Token,
-            mut s: [Vector; 8],
-            [first, second]: [Vector; 2],
-            times: u32,
-        ) -> [Vector; 8] {
-            for _ in 0..if times > 1 { black_box(times) } else { times } {
-                s = [
-                    $round(s[7], $xor(s[0], first)),
-                    $round(s[0], s[1]),
-                    $round(s[1], s[2]),
-                    $round(s[2], s[3]),
-                    $round(s[3], $xor(s[4], second)),
-                    $round(s[4], s[5]),
-                    $round(s[5], s[6]),
-                    $round(s[6], s[7]),
-                ];
-            }
-            s
+        fn update(_token: $Token, s: [Vector; 8], first: Vector, second: Vector) -> [Vector; 8] {
+            [
+                $round(s[7], $xor(s[0], first)),
+                $round(s[0], s[1]),
+                $round(s[1], s[2]),
+                $round(s[2], s[3]),
+                $round(s[3], $xor(s[4], second)),
+                $round(s[4], s[5]),
+                $round(s[5], s[6]),
+                $round(s[6], s[7]),
+            ]
         }
 
         /// Returns the two halves of the bodies, decrypted if it `OPENS` and else encrypted, and the right tags.
@@ -106,8 +95,10 @@ macro_rules! cipher {
             let (key, nonce) = (join(token, blocks), gather(token, frames, 0));
 
             let both = $xor(key, nonce);
-            let s = [both, c1, c0, c1, both, $xor(key, c0), $xor(key, c1), $xor(key, c0)];
-            let s = update(token, s, [nonce, key], 10);
+            let mut s = [both, c1, c0, c1, both, $xor(key, c0), $xor(key, c1), $xor(key, c0)];
+            for _ in 0..10 {
+                s = update(token, s, nonce, key);
+            }
 
             let second = if len > BLOCK { gather(token, frames, HEADER + BLOCK) } else { masks[1] };
             let given = [$and(gather(token, frames, HEADER), masks[0]), $and(second, masks[1])];
@@ -116,10 +107,12 @@ macro_rules! cipher {
                 $xor(given[1], $and($xor($xor(s[2], s[5]), $and(s[6], s[7])), masks[1])),
             ];
             let plain = if OPENS { other } else { given };
-            let s = update(token, s, plain, 1);
+            s = update(token, s, plain[0], plain[1]);
 
             let lengths = $xor(s[2], join(token, [_mm_set_epi64x(8 * len as i64, 0); KEYS]));
-            let s = update(token, s, [lengths; 2], 7);
+            for _ in 0..7 {
+                s = update(token, s, lengths, lengths);
+            }
             let tag = $xor($xor($xor(s[0], s[1]), $xor(s[2], s[3])), $xor($xor(s[4], s[5]), s[6]));
             [other[0], other[1], tag]
         }
