@@ -13,6 +13,8 @@ const BEATS: usize = 8;
 /// For so long after a rest, work that could wait is done at once. Live readings may wait that long for such work.
 const LATELY: Duration = Duration::from_millis(50);
 const SWAMPED_AFTER: Duration = Duration::from_millis(500);
+/// So long after a thread was swamped or stood still, devices' readings still have the gaps of that.
+const GAPS_LAST: Duration = Duration::from_secs(1);
 /// A thread that runs urgent work for less than this share of the time wakes no others. If it is waiting for a core, so would they.
 const SHARE_FROM: f64 = 0.5;
 /// The share of the time for which the thread has work, and waits for a core.
@@ -42,6 +44,7 @@ pub struct Workload {
     busy: f64,
     load: f64,
     running: f64,
+    gaps_until: Mono,
     /// Counts the steps of work that could have waited, so that their time is kept out of the load.
     pub spare_steps: u64,
 }
@@ -49,6 +52,9 @@ pub struct Workload {
 impl Workload {
     pub fn beat(&mut self) {
         let now = self.account;
+        if self.is_swamped() || self.past.back().is_some_and(|last| now.at.since(last.at) > SWAMPED_AFTER) {
+            self.gaps_until = now.at + GAPS_LAST;
+        }
         self.past.push_back(now);
         let then = self.past[0];
         self.past.drain(..self.past.len().saturating_sub(BEATS));
@@ -77,6 +83,11 @@ impl Workload {
         self.account.queued_for > SWAMPED_AFTER
     }
 
+    /// Whether gaps in the readings that come now may be the gateway's own fault.
+    pub fn has_caused_gaps(&self) -> bool {
+        self.account.at < self.gaps_until
+    }
+
     pub fn busy(&self) -> f32 {
         self.busy as f32
     }
@@ -93,5 +104,40 @@ impl Workload {
 
     pub fn wants_threads(&self) -> bool {
         self.running * self.load >= SHARE_FROM * self.busy.max(SHARE_FROM)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Beats follow for so long, and each has 10 ms of rest and 15 of work that could wait.
+    fn run(workload: &mut Workload, ms: u64) {
+        for _ in 0..ms / 50 {
+            let account = &mut workload.account;
+            (account.at, account.ran) =
+                (account.at + Duration::from_millis(50), account.ran + Duration::from_millis(40));
+            account.idle += Duration::from_millis(10);
+            account.spare += Duration::from_millis(15);
+            workload.beat();
+        }
+    }
+
+    #[test]
+    fn work_that_could_wait_makes_a_thread_busy_and_is_no_load() {
+        let workload = &mut Workload::default();
+        run(workload, 1000);
+        assert_eq!([workload.busy(), workload.load()].map(|it| (100.0 * it).round()), [80.0, 50.0]);
+    }
+
+    #[test]
+    fn a_thread_that_has_stood_still_takes_the_blame_for_a_second() {
+        let workload = &mut Workload::default();
+        let blamed = [(0, 1000), (10, 900), (0, 200)].map(|(pause_s, ms)| {
+            workload.account.at = workload.account.at + Duration::from_secs(pause_s);
+            run(workload, ms);
+            workload.has_caused_gaps()
+        });
+        assert_eq!(blamed, [false, true, false]);
     }
 }

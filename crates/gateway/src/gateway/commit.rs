@@ -17,7 +17,7 @@ impl Gateway {
         let (floor, workers) = (self.feeders.floor(), self.workers_for(feeders.len()));
         self.rhythm.commits += 1;
         let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
-        let is_at_ease = !self.workload.is_swamped();
+        let is_at_ease = !self.workload.has_caused_gaps();
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, (self.ack_queue.take_spare(), None))));
@@ -27,6 +27,9 @@ impl Gateway {
                 blocks.append(&mut owned.intake.old.taken.blocks);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let (credit, is_news) = owned.intake.old.turn.tell();
+                if !is_at_ease {
+                    owned.intake.pace.forgive();
+                }
                 let has_next = is_at_ease && !is_news && is_mine(owned.feeder);
                 let closing = Closing { number, time, floor, credit, has_next };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique, std::mem::take(spare));

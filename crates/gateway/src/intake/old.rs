@@ -84,7 +84,13 @@ impl Old {
     /// The same for a frame that was sent live. While the thread is late, its readings cost less if they come again in a batch.
     #[inline]
     pub fn has_room_for_late(&self, seat: SeatId, seats: usize, lane: Limits) -> bool {
-        (!lane.is_late || self.queued < self.turn.ration()) && self.has_room(seat, seats, lane)
+        !self.sheds_late(lane) && self.has_room(seat, seats, lane)
+    }
+
+    /// Whether such frames are shed whatever their seat.
+    #[inline]
+    pub fn sheds_late(&self, lane: Limits) -> bool {
+        lane.is_late && self.queued >= self.turn.ration()
     }
 
     #[inline]

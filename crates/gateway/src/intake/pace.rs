@@ -65,6 +65,11 @@ impl Pace {
         Receipts { commit, rests_on, readings, named: readings + waiting, ..Receipts::default() }
     }
 
+    /// The gateway itself has lost readings, so the gaps up to now say nothing of the seats' links.
+    pub fn forgive(&mut self) {
+        self.seats.fill(SeatPace::default());
+    }
+
     /// Whether any ack of this commit may wait.
     pub fn holds(&self) -> bool {
         self.holds

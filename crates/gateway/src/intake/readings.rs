@@ -225,6 +225,11 @@ impl Intake {
                 }
             }
         }
+        if self.old.sheds_late(context.lane) {
+            let before = sieve.unusual.len();
+            sieve.unusual.retain(|place| taking.admission.is_live(&head(at(place))));
+            context.worker.counters.shed_backlog += (before - sieve.unusual.len()) as u64;
+        }
         let mut rest = &sieve.unusual[..];
         while !rest.is_empty() {
             let done = self.take_unusual(frames, rest, taking, context);

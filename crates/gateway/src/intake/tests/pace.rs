@@ -54,6 +54,14 @@ fn a_link_that_has_lost_a_reading_gets_every_ack_for_ten_seconds() {
 }
 
 #[test]
+fn a_gap_that_the_gateway_has_caused_is_not_held_against_a_link() {
+    let mut bench = bench();
+    bench.named(20, &[BOTH, [false, true], [false; 2]]);
+    bench.intake.pace.forgive();
+    assert_eq!(bench.named(20, &[BOTH; 4]), [2, 2, 0, 4]);
+}
+
+#[test]
 fn an_ack_may_not_leave_if_the_commit_that_it_waited_from_was_lost() {
     let mut bench = bench();
     bench.named(20, &[BOTH]);
