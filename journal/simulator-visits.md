@@ -7,7 +7,7 @@ The aim was 400. The floor is about 190: a device's arithmetic and cipher in col
 
 This entry is about the visit: the firmware, the home and the record of each sample and ack. [late-devices.md](late-devices.md) is about devices in trouble.
 
-**The aim is missed.** With these changes and [stamps](stamps.md), `fleet` with 4 million passed on Zen 3 at 670 ns. A sample still takes 1,015 instructions, where [an earlier count](simulator-edges.md) had 1,230, and its share of an ack 420.
+**The aim is missed.** With these changes and [stamps](stamps.md), `fleet` with 4 million passed on Zen 3 at 670 ns. A sample still takes 985 instructions, where [an earlier count](simulator-edges.md) had 1,230, and its share of an ack 420.
 
 ## How it was measured
 
@@ -40,6 +40,8 @@ An instruction costs 0.11 to 0.15 ns in that shard, and about 0.19 in the whole 
 | Rounds, with a loop each for meter, firmware, link and record | **None that I can show** beyond that |
 | The plain wake | The firmware's loop went from 95 ns to 49, plus 22 for the other wakes and for planning (drill; the first run's host was a quarter slower) |
 | One loop in the place of four | 943 instructions for a sample. Not counted before, so its gain is not known |
+| One random draw for a sample's three noises, and a zone's frequency looked up once a round | From 943 instructions to 912 |
+| Resting voters nap | Not measured. Alarms of voters should fall to about three in ten, which I estimate at 0.4 cores with 4 million |
 | A window and its slot by one division, and a branch for readings at 200 ms | An ack went from 384 instructions a reading to between 343 and 373, by what else was inlined |
 | A schedule that adds its interval, and divides only when that changes | About 25 instructions, from the listing |
 | An appliance is told of a command at once, since commands now come with the visit | 10 bytes and one file less. No time that I can show |
@@ -63,7 +65,7 @@ An instruction costs 0.11 to 0.15 ns in that shard, and about 0.19 in the whole 
 
 | Instructions a reading, in calm | |
 |---|---|
-| Meter, noise and appliance | 185 |
+| Meter, noise and appliance | 155 |
 | The firmware's sample | 240 |
 | Link, frame and nap | 175 |
 | The sample's record | 180 |

@@ -72,6 +72,16 @@ impl Order {
         self.activation = if self.acts { activation as i16 } else { 0 };
     }
 
+    /// The device's, while this is in force.
+    #[inline]
+    pub(crate) fn mode(&self) -> Mode {
+        match (self.acts, self.is_overruled) {
+            (false, _) => Mode::Scheduled,
+            (true, true) => Mode::Overruling,
+            (true, false) => Mode::Following,
+        }
+    }
+
     #[inline]
     pub fn response_acted_on(&self) -> i16 {
         self.response * i16::from(!self.is_overruled)
@@ -169,11 +179,7 @@ impl Orders {
 
     #[inline]
     pub fn mode(&self, now: DeviceTime) -> Mode {
-        match self.in_force(now).filter(|order| order.acts) {
-            None => Mode::Scheduled,
-            Some(order) if order.is_overruled => Mode::Overruling,
-            Some(_) => Mode::Following,
-        }
+        self.in_force(now).map_or(Mode::Scheduled, Order::mode)
     }
 
     /// The stamp that hellos state.

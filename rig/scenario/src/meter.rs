@@ -33,6 +33,7 @@ impl MeterKind {
     pub const MAX_MS: u16 = 10_000;
 
     /// How long a step can take to show in full.
+    #[inline]
     pub fn settling_ms(&self) -> u32 {
         u32::from(self.average_ms) + u32::from(self.update_ms)
     }
@@ -94,12 +95,23 @@ impl Meter {
     /// What it shows for a [`Self::span`] that ends at `end_ms`, in which the true mean was `mean_hz`.
     #[inline]
     pub fn show(&self, end_ms: i64, mean_hz: f64) -> u16 {
+        self.show_with(Gaussian::shared().draw(self.random(end_ms)), mean_hz)
+    }
+
+    /// Its random bits for a millisecond. Its noise uses only the low 12.
+    #[inline(always)]
+    pub fn random(&self, at_ms: i64) -> u64 {
+        // Shifted, so that times before 0 stay clear of the draws for its bias and its updates.
+        self.draws.bits((at_ms + (1 << 60)) as u64)
+    }
+
+    /// [`Self::show`], with the standard normal draw from [`Self::random`].
+    #[inline(always)]
+    pub fn show_with(&self, noise: f32, mean_hz: f64) -> u16 {
         let MeterKind { step_mhz, noise_mhz, bias_mhz, .. } = self.kind;
         let bias =
             if bias_mhz == 0.0 { 0.0 } else { bias_mhz * (2.0 * self.draws.unit(u64::MAX - 2) as f32 - 1.0) };
-        // Shifted, so that times before 0 stay clear of the two draws above.
-        let noise = noise_mhz * Gaussian::shared().draw(self.draws.bits((end_ms + (1 << 60)) as u64));
-        let mhz = (mean_hz * 1000.0) as f32 + bias + noise;
+        let mhz = (mean_hz * 1000.0) as f32 + bias + noise_mhz * noise;
         let stepped_mhz = if step_mhz == 1.0 { mhz } else { (mhz / step_mhz + 0.5) as u32 as f32 * step_mhz };
         (stepped_mhz + 0.5) as u16
     }

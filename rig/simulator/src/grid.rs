@@ -1,7 +1,9 @@
 //! The scenario's clock and true frequency, as one shard sees them.
 
+use std::ops::RangeInclusive;
+
 use nordlicht_record::{Law, Truth};
-use nordlicht_scenario::{Draws, Grid, Meter, MeterKind, NOMINAL_HZ, Scenario, Shape, Step, Zone};
+use nordlicht_scenario::{Draws, Gaussian, Grid, Meter, MeterKind, NOMINAL_HZ, Scenario, Shape, Step, Zone};
 use nordlicht_wire::RegionId;
 
 /// A device that is late still takes the samples of this many milliseconds back.
@@ -30,6 +32,25 @@ impl Past {
 pub fn law(scenario: &Scenario, region: RegionId) -> Law {
     let nordlicht_scenario::Law { deadband_mhz, full_mhz } = scenario.grid.law(region);
     Law { deadband_mhz, full_mhz }
+}
+
+/// Some milliseconds of a zone. It holds only until the grid is next used for a later time.
+pub struct Stretch {
+    zone: Zone,
+    /// The start of the first, and its number.
+    first_us: u64,
+    first_ms: i64,
+    /// As in [`Past`].
+    level_from_ms: i64,
+    last_hz: f64,
+}
+
+pub struct Shown {
+    /// The true frequency, which holds still within each millisecond, and what the meter shows.
+    pub hz: f32,
+    pub mhz: u16,
+    /// The sample's own random bits, less those that the meter has used.
+    pub random: u64,
 }
 
 pub struct TrueGrid {
@@ -92,19 +113,49 @@ impl TrueGrid {
         }
     }
 
-    /// The true frequency, which holds still within each millisecond, and what the meter shows in mHz.
+    /// Works out beforehand what samples of a zone at these times share.
     #[inline(always)]
-    pub fn measure(&mut self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> (f32, u16) {
+    pub fn stretch(&mut self, zone: Zone, times_us: RangeInclusive<u64>) -> Stretch {
+        let (first_ms, last_ms) = (self.ms_of(*times_us.start()), self.ms_of(*times_us.end()));
+        if last_ms >= self.past[usize::from(zone)].next_ms {
+            self.extend(zone, last_ms);
+        }
+        let Past { level_from_ms, last_hz, .. } = self.past[usize::from(zone)];
+        let first_us = self.zero_us.min(1 << 60).wrapping_add_signed(1000 * first_ms);
+        Stretch { zone, first_us, first_ms, level_from_ms, last_hz }
+    }
+
+    /// `at_us` is one of the stretch's times.
+    #[inline(always)]
+    pub fn measure(
+        &mut self,
+        stretch: &Stretch,
+        at_us: u64,
+        (kind, draws): (u8, Draws),
+        gaussian: &Gaussian,
+    ) -> Shown {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
-        let ms = self.ms_of(at_us);
+        let ms = stretch.first_ms + i64::from((at_us - stretch.first_us) as u32 / 1000);
+        let random = meter.random(ms);
+        let (hz, mhz) = if ms >= stretch.level_from_ms && meter.kind.settling_ms() == 0 {
+            (stretch.last_hz, meter.show_with(gaussian.draw(random), stretch.last_hz))
+        } else {
+            self.measure_span(stretch.zone, ms, (kind, draws))
+        };
+        Shown { hz: hz as f32, mhz, random: random >> 12 }
+    }
+
+    /// For a meter that averages or holds, or a frequency that has changed since.
+    #[inline(never)]
+    fn measure_span(&mut self, zone: Zone, ms: i64, (kind, draws): (u8, Draws)) -> (f64, u16) {
+        let meter = Meter { kind: self.meters[usize::from(kind)], draws };
         let (span, past) = (meter.span(ms), &self.past[usize::from(zone)]);
-        let (hz, mean_hz) = if past.level_from_ms <= *span.start() && ms < past.next_ms {
+        let (hz, mean_hz) = if past.level_from_ms <= *span.start() {
             (past.last_hz, past.last_hz)
         } else {
-            std::hint::cold_path();
             (self.mean_hz(zone, ms, ms), self.mean_hz(zone, *span.start(), *span.end()))
         };
-        (hz as f32, meter.show(*span.end(), mean_hz))
+        (hz, meter.show(*span.end(), mean_hz))
     }
 
     /// What [`Self::measure`] will show, to within a rounding, unless the meter averages. No island may decide the frequency.

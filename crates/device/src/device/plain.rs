@@ -62,8 +62,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> PlainWake<'_, B, C> {
             (false, true) => device.report_soon(),
             (true, _) => {}
         }
-        device.has_read = true;
-        let (values, is_checked) = device.check(now, Values::new(power_w, frequency_mhz, state), true);
+        let (values, is_checked) =
+            device.check(now, Values::new(power_w, frequency_mhz, state), true, |orders| orders.order.mode());
         device.schedule.take_next();
         let (chores, pause_us) =
             (has_chores.then_some(Chores { now, slot }), 1000 * (device.schedule.next_ms() - slot.time_ms));
@@ -77,7 +77,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     pub fn plain_wake(&mut self) -> Option<PlainWake<'_, B, C>> {
         let (now, slot) = self.schedule.usual_next()?;
         let hold_until = self.order(now)?.hold_until;
-        if self.is_active(now)
+        if !self.has_read
+            || self.is_active(now)
             || self.way != Way::Usual
             || self.batcher.is_on
             || self.batcher.unsent > 0

@@ -8,6 +8,7 @@ use nordlicht_wire::{
 };
 
 use super::{COMMAND_SILENCE_MS, Contacts, Device};
+use crate::orders::Orders;
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
@@ -18,7 +19,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if values.is_carried && now < self.contacts().carries_from {
             return;
         }
-        let (values, is_checked) = self.check(now, values, host.can_follow());
+        let (values, is_checked) = self.check(now, values, host.can_follow(), |orders| orders.mode(now));
         if is_checked {
             host.note(Event::Checked(self.orders.order));
         }
@@ -48,10 +49,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     /// Holds the order in force against a sample. Returns the values with their mode, and whether the order has changed.
     #[inline(always)]
-    pub(super) fn check(&mut self, now: DeviceTime, mut values: Values, can_follow: bool) -> (Values, bool) {
+    pub(super) fn check(
+        &mut self,
+        now: DeviceTime,
+        mut values: Values,
+        can_follow: bool,
+        mode: impl FnOnce(&Orders) -> Mode,
+    ) -> (Values, bool) {
         let is_checked = !values.is_carried && self.orders.on_sample(now, values.frequency_mhz);
         if values.state.mode() != Mode::Fault && can_follow {
-            values.state = values.state.with_mode(self.orders.mode(now));
+            values.state = values.state.with_mode(mode(&self.orders));
         }
         (values, is_checked)
     }

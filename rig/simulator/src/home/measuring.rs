@@ -29,11 +29,9 @@ impl Household {
         &mut self,
         (due_us, interval): (u64, Interval),
         extra_w: f32,
-        gaussian: &Gaussian,
+        (gaussian, random): (&Gaussian, u64),
         battery_wh: f32,
     ) -> Measured {
-        // The frequency meter's draws lie far beyond any time.
-        let random = self.meter_draws.bits(due_us);
         let power_w = self.appliance.power_w(due_us, gaussian.draw(random)) + extra_w;
         Measured {
             power_w: whole(power_w + POWER_NOISE_W * gaussian.draw(random >> 24)),

@@ -10,6 +10,7 @@ use super::round::{Few, Homes, Round, Visit};
 use super::sampling::Times;
 use super::waking::QUIET_US;
 use super::{WINDOW_US, World};
+use crate::grid::Shown;
 use crate::network::fault;
 
 /// A home that has reported, and can't simply nap again.
@@ -42,6 +43,11 @@ pub fn report<'a>(
         next.for_each(|&index| homes.fetch(&network.lines, recorder, index));
         return others.extend(visits);
     };
+    // Neighbours share their zone. No nap is made up for as late as a minute.
+    let stretch = grid.stretch(
+        homes.at(visits[0].index).household.zone,
+        round.now_us.saturating_sub(60_000_000)..=round.now_us,
+    );
     for visit in visits {
         next.next().into_iter().for_each(|&index| homes.fetch(inlet.lines(), recorder, index));
         let Visit { index, at_us, .. } = *visit;
@@ -71,8 +77,10 @@ pub fn report<'a>(
             continue;
         };
 
-        let (_, mhz) = grid.measure(household.zone, due_us, (household.meter_kind, household.meter_draws));
-        let measured = household.measure_power((due_us, interval), extra_w, gaussian, factory.battery_wh);
+        let Shown { mhz, random, .. } =
+            grid.measure(&stretch, due_us, (household.meter_kind, household.meter_draws), gaussian);
+        let measured =
+            household.measure_power((due_us, interval), extra_w, (gaussian, random), factory.battery_wh);
         let Reported { reading, is_checked, chores, pause_us } =
             wake.sample(measured.power_w, mhz, measured.state);
 

@@ -8,6 +8,7 @@ use nordlicht_wire::{Command, Key, Kind, Reading, Values};
 
 use super::round::{Round, Visit};
 use super::{Home, Household, WINDOW_US, World, misbehave};
+use crate::grid::Shown;
 use crate::network::fault;
 use crate::status::Work;
 
@@ -139,8 +140,11 @@ impl Host for Sampling<'_> {
         if *due_us >= world.sample_until_us {
             return None;
         }
-        let (hz, mut mhz) =
-            world.grid.measure(household.zone, *due_us, (household.meter_kind, household.meter_draws));
+        let (stretch, meter) = (
+            world.grid.stretch(household.zone, *due_us..=*due_us),
+            (household.meter_kind, household.meter_draws),
+        );
+        let Shown { hz, mut mhz, random } = world.grid.measure(&stretch, *due_us, meter, world.gaussian);
         if !household.following {
             household.steer(world, |appliance| appliance.fall_back(*due_us, hz));
         }
@@ -155,7 +159,7 @@ impl Host for Sampling<'_> {
         let measured = household.measure_power(
             (*due_us, line.interval),
             extra_w,
-            world.gaussian,
+            (world.gaussian, random),
             world.factory.battery_wh,
         );
         (self.true_power_w, self.must_move) = (measured.true_power_w, measured.must_move);
