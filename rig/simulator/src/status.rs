@@ -133,8 +133,9 @@ impl Edge {
         if self.last.0 != (region, from, to) {
             self.last = ((region, from, to), self.is_answer(region, from, to));
         }
-        if self.last.1 {
-            self.answers.add(now_us.saturating_sub(self.at_us), 1);
+        // A command from before the edge may be told only now.
+        if self.last.1 && now_us >= self.at_us {
+            self.answers.add(now_us - self.at_us, 1);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
 
+use nordlicht_runtime::prefetch_all;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::{Interval, WINDOW_MS};
 
@@ -25,6 +26,8 @@ const FLOOD_ROUND_WINDOWS: f64 = (FLOOD_ROUND_US / 1000 / WINDOW_MS) as f64;
 /// The frames that one turn floods, and the commands that it replays.
 const FLOOD_TURN: f64 = 4096.0;
 const REPLAY_TURN: usize = 4096;
+/// How many homes ahead a change of claims fetches their contacts.
+const AHEAD: usize = 4;
 const OVERLOAD_RISES_S: f64 = 2.0;
 const OVERLOAD_STEP_US: u64 = 10_000;
 
@@ -76,10 +79,10 @@ fn disturbs(effect: Option<DeviceEffect>) -> bool {
     matches!(effect, None | Some(Off { .. } | Offline { .. } | Hold | Garble))
 }
 
-/// Whether it leaves a device's clock, power and commands alone, and lets it nap on.
+/// Whether it leaves a device's clock, power and meter alone, so that its nap goes on and its commands may wait.
 fn spares_naps(effect: Option<DeviceEffect>) -> bool {
-    use DeviceEffect::{DropAcks, Flood, Overload, Rate, Stuck};
-    matches!(effect, Some(DropAcks | Flood { .. } | Overload { .. } | Rate { .. } | Stuck { .. }))
+    use DeviceEffect::{DropAcks, Flood, Overload, Rate};
+    matches!(effect, Some(DropAcks | Flood { .. } | Overload { .. } | Rate { .. }))
 }
 
 impl Shard {
@@ -188,7 +191,12 @@ impl Shard {
             |fault: &Active| matches!(fault.effect, Some(DeviceEffect::Hold | DeviceEffect::Offline { .. }));
         self.faults.bar_commands = active.iter().any(bars);
         let mut places = vec![0; active.len()];
-        for &home in homes {
+        let changes_claims = matches!(effect, Some(DeviceEffect::Overload { .. }));
+        for (done, &home) in homes.iter().enumerate() {
+            if changes_claims && let Some(ahead) = homes.get(done..done + 2 * AHEAD) {
+                prefetch_all(&self.homes[ahead[2 * AHEAD - 1] as usize]);
+                self.homes[ahead[AHEAD - 1] as usize].prefetch_contacts();
+            }
             let line = &mut world.network.lines[home as usize];
             let (mut faults, mut drift_ppm) = (0, 0);
             (line.interval, line.floods) = (Interval::default(), false);
@@ -238,7 +246,7 @@ impl Shard {
                 _ => {}
             }
             world.set_faults(home, faults);
-            if matches!(effect, Some(DeviceEffect::Overload { .. })) {
+            if changes_claims {
                 self.homes[home as usize].update_claim(world, home, now_us);
             } else if !spares_naps(effect) || matches!(effect, Some(DeviceEffect::Stuck { .. })) {
                 // A voter's nap rests on what its meter was foreseen to show.
