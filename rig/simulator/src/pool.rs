@@ -3,8 +3,8 @@
 //! Each shard has a thread of its own choice, but any thread takes one that is overdue. A thread that the
 //! operating system or a hypervisor holds up then delays only the shard that it has in hand, if any.
 //!
-//! Spare threads have no shard, and run on cores that belong to the servers. They help only with a shard that is about to be
-//! too late, as after a step of the frequency, and never for long.
+//! Spare threads have no shard, and run on cores that belong to the servers. They help only with a shard that is falling
+//! behind, as after a step of the frequency, and leave the servers most of the time.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Barrier, Mutex};
@@ -21,9 +21,9 @@ const WAKE_US: u64 = 2 * TICK_US;
 /// How late another thread's shard must be. Its own thread has more of it in the cache.
 const OVERDUE_US: u64 = WAKE_US;
 /// The same for a spare thread.
-const SPARE_OVERDUE_US: u64 = 2500;
+const SPARE_OVERDUE_US: u64 = 1500;
 /// A spare thread works for one part in so many of the time, and can save up this much.
-const SPARE_PARTS: u64 = 5;
+const SPARE_PARTS: u64 = 3;
 const MOST_SAVED_US: u64 = 300_000;
 const IN_HAND: u64 = u64::MAX - 1;
 const ENDED: u64 = u64::MAX;
@@ -203,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn a_spare_thread_helps_for_a_moment_and_then_for_a_fifth_of_the_time() {
+    fn a_spare_thread_helps_for_a_moment_and_then_for_a_third_of_the_time() {
         let mut allowance = Allowance::default();
         let mut worked_ms = |all_ms: std::ops::Range<u64>| {
             let works = |&ms: &u64| {
@@ -212,7 +212,7 @@ mod tests {
             all_ms.filter(works).count()
         };
         assert_eq!(worked_ms(60_000..60_300), 300);
-        assert!((2000..2100).contains(&worked_ms(60_300..70_300)));
+        assert!((3333..3450).contains(&worked_ms(60_300..70_300)));
         assert_eq!(worked_ms(72_000..72_300), 300);
     }
 

@@ -10,10 +10,9 @@ use nordlicht_simulator::Threads;
 /// The niceness of each rank on crowded cores.
 const FIRST: u8 = 0;
 const SECOND: u8 = 5;
-const THIRD: u8 = 12;
-const LAST: u8 = 19;
+const LAST: u8 = 12;
 /// The simulator's share of crowded cores. A bundled device costs it a little more than all servers together.
-const SIMULATOR_EIGHTHS: usize = 5;
+const SIMULATOR_SIXTEENTHS: usize = 9;
 
 /// Where one process runs. The default is wherever its parent does.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -105,25 +104,25 @@ impl Machine {
         } else if 2 * threads.direct > threads.all || shared.len() == 1 {
             Crowding::Ranked
         } else {
-            Crowding::Divided(SIMULATOR_EIGHTHS * shared.len() / 8)
+            Crowding::Divided((SIMULATOR_SIXTEENTHS * shared.len() + 7) / 16)
         };
         Ok(Self { usable, crowding, all, reserved, shared })
     }
 
-    /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait, and may use
-    /// what the simulator leaves of its cores. But the relays of direct devices fill every core that they get for as long as
-    /// a swing lasts, so they go last.
+    /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait. But the
+    /// relays of direct devices fill every core that they get for as long as a swing lasts, so they go last.
     pub fn place(&self, node: NodeId) -> Place {
         if let Some(reserved) = self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
             return Place { niceness: 0, cores: reserved.cores.clone() };
         }
-        let (niceness, cores) = match (self.crowding, node.role) {
-            (Crowding::Divided(_), Role::Gateway | Role::Aggregator) => (LAST, &self.shared[..]),
-            (Crowding::Ranked, Role::Relay) => (THIRD, &self.shared[..]),
-            (Crowding::Ranked, Role::Gateway | Role::Aggregator) => (SECOND, &self.shared[..]),
-            _ => (FIRST, self.for_drill()),
+        let niceness = match (self.crowding, node.role) {
+            (Crowding::Divided(_), Role::Gateway | Role::Aggregator) | (Crowding::Ranked, Role::Relay) => {
+                LAST
+            }
+            (Crowding::Ranked, Role::Gateway | Role::Aggregator) => SECOND,
+            _ => FIRST,
         };
-        Place { niceness, cores: cores.to_vec() }
+        Place { niceness, cores: self.for_servers().to_vec() }
     }
 
     pub fn simulator(&self) -> Place {
@@ -132,8 +131,8 @@ impl Machine {
         Place { niceness, cores: self.shared[first..].to_vec() }
     }
 
-    /// The shared cores, less any that are the simulator's own.
-    pub fn for_drill(&self) -> &[usize] {
+    /// The shared cores, less any that are the simulator's own. The drill itself runs there too.
+    pub fn for_servers(&self) -> &[usize] {
         let Crowding::Divided(own) = self.crowding else { return &self.shared };
         &self.shared[..self.shared.len() - own]
     }
@@ -141,7 +140,7 @@ impl Machine {
     /// The servers' cores that a late simulator may borrow. The control path keeps a third to itself.
     pub fn spare_cores(&self) -> &[usize] {
         let Crowding::Divided(_) = self.crowding else { return &[] };
-        &self.for_drill()[self.for_drill().len().div_ceil(3)..]
+        &self.for_servers()[self.for_servers().len().div_ceil(3)..]
     }
 
     /// The most threads that the simulator should use.
@@ -176,15 +175,15 @@ mod tests {
     }
 
     #[test]
-    fn a_crowded_simulator_goes_first_on_its_own_cores_and_leaves_gateways_the_others() {
+    fn a_crowded_simulator_has_cores_of_its_own_and_leaves_the_servers_the_others() {
         let [relay, gateway] = [Role::Relay, Role::Gateway].map(|role| role.node(0));
-        for (cores, left) in [(2, 1), (4, 2), (8, 3), (32, 12)] {
+        for (cores, left) in [(2, 1), (3, 1), (4, 2), (8, 4), (32, 14)] {
             let machine = crowded(cores, 10, &[relay, gateway]);
             assert_eq!(machine.simulator(), Place { niceness: FIRST, cores: (left..cores).collect() });
             assert_eq!(machine.place(relay), Place { niceness: FIRST, cores: (0..left).collect() });
-            assert_eq!(machine.place(gateway), Place { niceness: LAST, cores: (0..cores).collect() });
+            assert_eq!(machine.place(gateway), Place { niceness: LAST, cores: (0..left).collect() });
         }
-        assert_eq!(crowded(32, 10, &[relay]).spare_cores(), Vec::from_iter(4..12));
+        assert_eq!(crowded(32, 10, &[relay]).spare_cores(), Vec::from_iter(5..14));
         assert_eq!(crowded(8, 10, &[]).simulator().cores.len(), 8, "this host has no server");
     }
 

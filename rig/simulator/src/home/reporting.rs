@@ -6,10 +6,10 @@
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::Sample;
 
+use super::World;
 use super::round::{Few, Homes, Round, Visit};
-use super::sampling::Times;
+use super::sampling::{MAX_CATCH_UP_US, Times};
 use super::waking::QUIET_US;
-use super::{WINDOW_US, World};
 use crate::grid::Shown;
 use crate::network::fault;
 
@@ -64,7 +64,8 @@ pub fn report<'a>(
             |wake| {
                 let due_us = household.clock.true_us(wake.due)?;
                 // A device whose hold ends before its visit must be seen to fall back.
-                let is_due = at_us.wrapping_sub(due_us) < (wake.hold_until.0 - wake.due.0).min(WINDOW_US)
+                let is_due = at_us.wrapping_sub(due_us)
+                    < (wake.hold_until.0 - wake.due.0).min(MAX_CATCH_UP_US)
                     && due_us < *sample_until_us;
                 // A chore may state the baseline, which must then have been claimed before the sample.
                 let lacks_claim = faults & fault::OVERLOAD != 0 && wake.has_chores();

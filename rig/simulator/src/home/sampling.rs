@@ -14,7 +14,7 @@ use crate::status::Work;
 
 /// A device that is later than this skips the windows that it has missed, or a stall would never end.
 /// So does one whose cluster time has leapt.
-const MAX_CATCH_UP_US: i64 = 1_000_000;
+pub(super) const MAX_CATCH_UP_US: u64 = 1_000_000;
 
 impl Home {
     /// Takes the sample that is due, and plans the next.
@@ -33,7 +33,7 @@ impl Home {
             return;
         }
         let mut early_us = clock.until(at_us, due);
-        if early_us <= if at_us < world.grid.zero_us { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } {
+        if early_us <= -MAX_CATCH_UP_US.cast_signed() {
             std::hint::cold_path();
             world.late(Work::Samples, late_us, 1);
             due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);

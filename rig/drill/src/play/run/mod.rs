@@ -73,7 +73,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         past::write(setup, history).inspect_err(|_| give_up(crew))?;
         ledger.say(&format!("wrote it in {:.1} s", (now() - since) as f64 / 1e6));
     }
-    machine::keep_to(setup.machine.for_drill())?;
+    machine::keep_to(setup.machine.for_servers())?;
     let mut drill = Drill {
         setup,
         scenario: &setup.script.scenario,
