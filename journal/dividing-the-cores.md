@@ -19,16 +19,42 @@ With 2 million devices on 30 cores, its threads waited 4.5 cores' worth for a co
 |---|---|---|---|---|
 | All shared, the gateways first | 29.0 | 108 | 910 | 801 |
 | Four and four | 7.1 | 73 | 821 | 762 |
-| **The same, but gateways and aggregators may use the simulator's at niceness 15** | 8.7 | 78 | 768 | 712 |
+| The same, but gateways and aggregators may use the simulator's at niceness 15 | 8.7 | 78 | 768 | 712 |
 
-Fewer and busier threads also sleep less often, which is why they cost less. The last row was chosen, since it wastes nothing if the split is wrong for a fleet. The simulator can't take the servers' cores, so
-it can't start the old collapse.
+Fewer and busier threads also sleep less often, which is why they cost less. Fleets of direct devices keep the old ranks: there the relays and the simulator need every core in turn.
 
-The simulator gets five eighths, which was its share of all work in calm and in the storm. Fleets of direct devices keep the old ranks: there the relays and the simulator need every core in turn.
+**A wrong guess:** that the last row wastes nothing if the split is wrong for a fleet. It was built first ("Give a crowded simulator cores of its own, and leave the others to the servers"), with 20 cores of 32. At
+full size the gateways then got 7.4 cores with 24 cores' worth waiting, while 1.7 were idle. Our reading is that a gateway wakes on a core whose simulator thread sleeps for a moment, and is then stuck behind that
+thread. No trace of the scheduler was taken.
+
+**Spare threads** lend the other way. After an edge the simulator needs half as much again for 200 ms, and gateways can wait that long. So two thirds of the servers' cores have a thread that takes only shards whose
+oldest work is 1.5 ms late, for at most a third of the time with 300 ms saved up. The bound is what keeps the old collapse away.
+
+That also showed a flaw in how threads helped each other. A shard counted as overdue by the time since its last turn, so two that fell behind on one thread, turn after turn, were seldom helped.
+
+These are one run each of `worst-day` with 4 million devices on 32 vCPUs of a Zen 3. None passed, since the storm needed more than the machine has. The gains of the split, the spare threads and keeping the
+gateways off were not measured apart.
+
+| The simulator's cores | Gateways may use them | Spare threads | Lag p99, ms | Loop p99, ms | Gateways, ns | Simulator, ns | Cores in the storm: simulator, gateways |
+|---|---|---|---|---|---|---|---|
+| 20 | Yes | None | 1,754 | 175 | 297 | 745 | 19.2, 7.4 |
+| 20 | Yes | A fifth of the time | Never steady | | | | |
+| 20 | No | A fifth | Never steady, and the host withheld 105 s | | | | |
+| **18** | **No** | **A third** | 451 | 130 | 252 | 676 | 20.6, 6.3 |
+
+## A late simulator stayed late
+
+Both starts that failed were stuck at 195 to 315 ms of lag, on 20 or 21 cores for a fleet that needs 12. A device that was over 200 ms late was refused the plain visit, and its full wake costs far more.
+Before time 0 it then skipped whole windows, which held it just at that lag. The plain visit now takes a device until it is 1 s late, and nothing is skipped sooner before time 0 than after.
+
+**Open:** after a stall of 450 ms, the plain visit and the full wake can differ by about two frames that are no readings, for 100 overloaded homes. That showed at three of eight times for the stall, and never without an
+overload or with a stall of 150 ms. The readings are the same. The cause was not found.
 
 ## Boots
 
 500,000 a second were too many for a few cores, since a device costs several times as much until it is counted and acked. They are now at most 12,500 for each of the simulator's threads, and none
 while a shard is busy or its devices lack acks. Boots that had been held back used to come all at once afterwards, and now go on at the pace.
 
-The share was first rounded to the nearest core, and the pace was 20,000. On four cores that left sixteen nodes one core, which the relays filled with hellos. The gateways starved, and the start collapsed as of old.
+A first pace was 20,000, with three of four cores for the simulator. That left sixteen nodes one core, which the relays filled with hellos. The gateways starved, and the start collapsed as of old.
+
+`drills/starved-gateways.toml` now starves the gateways on purpose, which the old ranks did by accident.

@@ -58,6 +58,10 @@ On 32 vCPUs of a Zen 3, in release builds. The second build also has the plain v
 | A step's p99 with 4 million devices in calm, ms | 119 | 77, and 68 once the simulator had [cores of its own](dividing-the-cores.md) |
 | The worst day's loop p99 with 2 million, ms | 83 to 109 | 70 |
 
+**Loop times from before and after don't compare the servers.** The loop no longer has the time that the simulator took to apply a command to thousands of devices in turn, or the rounding of arrivals to
+every other tick. With 100,000 devices on four cores and the same control path, two runs of eight edges each gave a median p99 of 63 ms before and 60 after. Both runs before were void, and in the quieter pair both had 59.
+The typical device's time went from 34 to 30 ms in that pair.
+
 **A wrong guess:** that a command would then cost about 40 ns. It costs 120 on a busy Zen 4, 12% of the simulator, in some 400 instructions with 90 branches. A third of that time is spent waiting for memory, since the
 command is the first to touch its home. The work has only moved out of the edge's first 40 ms. An edge brings three commands where calm brings one, so the 200 ms after it cost half as much again.
 That is what makes a simulator late that is three quarters busy.
