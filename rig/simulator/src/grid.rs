@@ -37,7 +37,7 @@ pub fn law(scenario: &Scenario, region: RegionId) -> Law {
 /// Some milliseconds of a zone. It holds only until the grid is next used for a later time.
 pub struct Stretch {
     zone: Zone,
-    /// The start of the first, and its number.
+    /// The start of the first, modulo 2^64, and its number.
     first_us: u64,
     first_ms: i64,
     /// As in [`Past`].
@@ -135,7 +135,7 @@ impl TrueGrid {
         gaussian: &Gaussian,
     ) -> Shown {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
-        let ms = stretch.first_ms + i64::from((at_us - stretch.first_us) as u32 / 1000);
+        let ms = stretch.first_ms + i64::from(at_us.wrapping_sub(stretch.first_us) as u32 / 1000);
         let random = meter.random(ms);
         let (hz, mhz) = if ms >= stretch.level_from_ms && meter.kind.settling_ms() == 0 {
             (stretch.last_hz, meter.show_with(gaussian.draw(random), stretch.last_hz))
@@ -254,5 +254,33 @@ impl TrueGrid {
 
     fn seconds(&self, ms: u64) -> f64 {
         (if self.endless { ms * 1000 % self.duration_us } else { ms * 1000 }) as f64 / 1e6
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stretch_shows_what_each_meter_reads_even_just_after_the_machine_has_started() {
+        let text = "seed = 1\nduration_s = 9\n[cluster]\ngateways = 2\naggregators = 1\ncontrollers = 1\nrelays = 1\n\
+            coordinators = 1\n[fleet]\ndevices = 9\nfeeders = 1\nregions = 1\n[[grid]]\nat = 1.0\nuntil = 1.5\nhz = 49.75";
+        let mut scenario = Scenario::parse(text, "test.toml".as_ref()).unwrap();
+        scenario.fleet.meters = MeterKind::FIELD.into();
+        let (mut grid, zero_us) = (TrueGrid::new(&scenario, false), 700_333);
+        grid.zero_us = zero_us;
+        for (step, now_us) in (0..).zip((zero_us..zero_us + 3_000_000).step_by(7919)) {
+            let (stretch, at_us) = (grid.stretch(0, 0..=now_us), now_us - step % 300 * 997);
+            let (kind, draws) = (step % 5, Meter::draws(step));
+            let meter = Meter { kind: MeterKind::FIELD[kind as usize].1, draws };
+            let hz = |ms: i64| if (1000..1500).contains(&ms) { 49.75 } else { NOMINAL_HZ };
+            let expected = meter.read((at_us as i64 - zero_us as i64).div_euclid(1000), hz);
+            assert_eq!(
+                grid.measure(&stretch, at_us, (kind as u8, draws), Gaussian::shared()).mhz,
+                expected,
+                "{step}"
+            );
+            assert!(grid.foresee_mhz(0, at_us, (kind as u8, draws)).is_none_or(|mhz| mhz == expected));
+        }
     }
 }

@@ -65,7 +65,7 @@ pub fn report<'a>(
                 let due_us = household.clock.true_us(wake.due)?;
                 // A device whose hold ends before its visit must be seen to fall back.
                 let is_due = at_us.wrapping_sub(due_us)
-                    < (wake.hold_until.0 - wake.due.0).min(MAX_CATCH_UP_US)
+                    < wake.hold_until.0.saturating_sub(wake.due.0).min(MAX_CATCH_UP_US)
                     && due_us < *sample_until_us;
                 // A chore may state the baseline, which must then have been claimed before the sample.
                 let lacks_claim = faults & fault::OVERLOAD != 0 && wake.has_chores();
