@@ -1,11 +1,13 @@
-//! Whether a direct device greets hardly more often than its tickets ask.
+//! How much more often a direct device greets than its tickets ask.
 //!
-//! One that gets only every second renewal greets whenever its link loses one. So this is how a relay knows a lossy link,
-//! and it bounds what the saving can add to any device's greetings.
+//! One that gets fewer commands greets when its link loses those. So this is how a relay knows a lossy link, and it bounds
+//! what the saving can add to any device's greetings.
 
 use std::time::Duration;
 
 use nordlicht_core::Mono;
+
+use crate::dispatch::Thrift;
 
 /// A device that lacks an answer or a command greets several times, and that counts once.
 const ONE_OCCASION: Duration = Duration::from_secs(2);
@@ -17,7 +19,8 @@ pub struct Habit {
     next_occasion: Mono,
     /// When it would have had all its greetings, had it kept to the pace that is allowed.
     due: Mono,
-    pub is_regular: bool,
+    /// The most that it can do without.
+    pub thrift: Thrift,
 }
 
 impl Habit {
@@ -28,8 +31,12 @@ impl Habit {
             let routine = Duration::from_secs(life_s.into()) / 3;
             let gap = routine - routine / OUT_OF_TURN_ONE_IN;
             (self.next_occasion, self.due) =
-                (now + ONE_OCCASION, (self.due.max(now) + gap).min(now + 3 * gap));
-            self.is_regular = self.due <= now + 2 * gap;
+                (now + ONE_OCCASION, (self.due.max(now) + gap).min(now + 4 * gap));
+            self.thrift = match self.due.since(now) {
+                ahead if ahead <= 2 * gap => Thrift::HalfTheRenewals,
+                ahead if ahead <= 3 * gap => Thrift::SecondCopies,
+                _ => Thrift::None,
+            };
         }
     }
 }
@@ -47,9 +54,9 @@ mod tests {
         let (mut habit, mut rng) = (Habit::default(), SmallRng::seed_from_u64(1));
         let (mut out_of_turn, mut regular_s) = (0, 0);
         for second in 0..36_000 {
-            let has_lost = habit.is_regular && rng.random_ratio(1, lasts_s);
-            (out_of_turn, regular_s) =
-                (out_of_turn + u32::from(has_lost), regular_s + u32::from(habit.is_regular));
+            let is_regular = habit.thrift == Thrift::HalfTheRenewals;
+            let has_lost = is_regular && rng.random_ratio(1, lasts_s);
+            (out_of_turn, regular_s) = (out_of_turn + u32::from(has_lost), regular_s + u32::from(is_regular));
             if has_lost || second % 20 == 7 || second == 0 {
                 [0, 200_000]
                     .into_iter()

@@ -258,8 +258,9 @@ impl Subscriptions {
         let partner = self.partner.filter(|_| hears_partner && !self.misses.are_many());
         let thrift = match partner.filter(|_| seats == 1) {
             None => Thrift::None,
-            Some(_) if round_trip_ms <= QUICK_MS && habit.is_regular => Thrift::HalfTheRenewals,
-            Some(_) => Thrift::SecondCopies,
+            Some(_) if round_trip_ms <= QUICK_MS => habit.thrift,
+            // Slow links are mobile ones, which lose the most.
+            Some(_) => habit.thrift.min(Thrift::SecondCopies),
         };
         (Listener { round_trip_ms, partner, ..self.stranger(address, half) }, thrift)
     }

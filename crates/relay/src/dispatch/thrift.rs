@@ -14,9 +14,10 @@ use nordlicht_wire::Command;
 const RENEWALS_APART: Duration = Duration::from_millis(350);
 
 /// How much a listener can do without, the least first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Thrift {
     /// A concentrator, whose devices would all share a loss. Or a device that may not hear its other relay.
+    #[default]
     None,
     /// It gets a repeated command only from its first relay. That is what a device behind a concentrator gets.
     SecondCopies,

@@ -66,7 +66,7 @@ fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
 #[test]
 fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_nor_greets_a_tenth_more() {
     const SECONDS: u64 = 1200;
-    for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 4.0)] {
+    for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 6.4)] {
         let [saving, lavish] = [&[][..], &[0, 1]].map(|absent| play(loss, absent, SECONDS));
         let each = |count| count as f64 / f64::from(FLEET) / SECONDS as f64;
         assert!(saving.reverted == 0 && 10 * saving.hellos < 11 * lavish.hellos, "{saving:?}, {lavish:?}");

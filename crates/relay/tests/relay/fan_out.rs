@@ -357,7 +357,8 @@ fn both_relays_send_all_devices_whatever_is_new_but_for_a_count_of_tickets() {
 }
 
 #[test]
-fn a_hello_buys_the_next_renewal_and_a_device_that_greets_out_of_turn_gets_each_from_its_first_relay() {
+fn a_hello_buys_the_next_renewal_and_a_device_that_greets_out_of_turn_gets_each_from_its_first_relay_and_then_from_both()
+ {
     let (mut relay, words) = (Served::new(0), Words::default());
     relay.repeat::<1>(&words);
     let mut greet_and_listen = || {
@@ -371,6 +372,7 @@ fn a_hello_buys_the_next_renewal_and_a_device_that_greets_out_of_turn_gets_each_
     let bought = [1, 0, 0, 0, 0, 0, 0, 0];
     assert_eq!(greet_and_listen(), [[1, 1, 0, 1, 0, 1, 0, 1], bought]);
     assert_eq!(greet_and_listen(), [[1; 8], bought]);
+    assert_eq!(greet_and_listen(), [[1; 8]; 2]);
 }
 
 #[test]
