@@ -31,6 +31,10 @@ use crate::slowest::Slowest;
 const BATCH: usize = 32;
 /// Unfinished commands. Beyond it the oldest is dropped and counted.
 const MAX_JOBS: usize = 256;
+/// A relay that takes longer over a step's first copies could not stand in for a dead partner in time anyway. So its second
+/// copies give way to the corrections that follow a step, which are due within the second time.
+const SLOW_STEP: Duration = Duration::from_millis(36);
+const GIVING_WAY: Duration = Duration::from_millis(62);
 /// A change counts against later ones for so long, less and less.
 const RECENT: Duration = Duration::from_millis(100);
 
@@ -45,7 +49,7 @@ fn due(now: Mono, news: News, group: Group, is_second_copy: bool) -> Due {
         (News::Correction | News::Renewal, true) => [500, 500],
     }
     .map(Duration::from_millis);
-    Due { by: now + patience + group.slack(), spread, news }
+    Due { by: now + patience + group.slack(), spread, news, is_second_copy }
 }
 
 /// What a reception has learnt of its listeners.
@@ -239,7 +243,14 @@ impl Dispatch {
             self.dropped += 1;
             self.expired.push(expired);
         }
-        let (Due { news, .. }, index, queue) = self.most_urgent()?;
+        let (Due { news, by, is_second_copy, .. }, index, queue) = self.most_urgent()?;
+        if news == News::Step
+            && !is_second_copy
+            && now + self.jobs[index].queues[queue].group.slack() > by + SLOW_STEP
+        {
+            let queues = self.jobs.iter_mut().flat_map(|job| &mut job.queues);
+            queues.for_each(|queue| queue.put_off_second_copies(now + GIVING_WAY));
+        }
         if !self.throttle.wait(now, news, BATCH).is_zero() {
             return None;
         }

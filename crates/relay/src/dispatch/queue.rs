@@ -54,6 +54,8 @@ pub struct Due {
     /// How much later the last may, if they are for a whole group.
     pub spread: Duration,
     pub news: News,
+    /// Whether the other relay sends it to them first.
+    pub is_second_copy: bool,
 }
 
 /// One group's listeners, served in a circle. So the next is always the one that has waited longest.
@@ -102,10 +104,18 @@ impl Queue {
                 by: due.by.min(new.by),
                 spread: due.spread.min(new.spread),
                 news: due.news.max(new.news),
+                is_second_copy: due.is_second_copy && new.is_second_copy,
             };
         }
         let served = self.len() - self.backlog();
         self.owed.extend((served > 0).then_some((new, served)));
+    }
+
+    pub fn put_off_second_copies(&mut self, until: Mono) {
+        self.owed
+            .iter_mut()
+            .filter(|(due, _)| due.is_second_copy)
+            .for_each(|(due, _)| due.by = due.by.max(until));
     }
 
     /// The next few that are owed a copy, as a place in the list.

@@ -24,6 +24,17 @@ type Change = (u64, u16, i16);
 /// Sends to so many listeners in each region, as fast as the dispatch allows. Returns for each port when its copies left,
 /// in µs, and their activations.
 fn play(regions: u16, each: u16, alone_from_ms: u64, changes: &[Change]) -> Vec<Vec<(u64, i16)>> {
+    play_at(0, regions, each, alone_from_ms, changes)
+}
+
+/// The same with senders that take so long for each copy.
+fn play_at(
+    copy_ns: u64,
+    regions: u16,
+    each: u16,
+    alone_from_ms: u64,
+    changes: &[Change],
+) -> Vec<Vec<(u64, i16)>> {
     let mut dispatch = Dispatch::new(BOOT);
     for region in 0..regions {
         let shared = |port| Listener {
@@ -34,6 +45,7 @@ fn play(regions: u16, each: u16, alone_from_ms: u64, changes: &[Change]) -> Vec<
         serve(&mut dispatch, region, (region * each..(region + 1) * each).map(shared));
     }
     let mut sent = vec![Vec::new(); usize::from(regions * each)];
+    let mut busy_ns = 0;
     for us in (0..(changes.last().unwrap().0 + 200) * 1000).step_by(100) {
         let now = at(0) + Duration::from_micros(us);
         for (seq, &(_, region, activation)) in (1..).zip(changes).filter(|(_, it)| it.0 * 1000 == us) {
@@ -45,7 +57,11 @@ fn play(regions: u16, each: u16, alone_from_ms: u64, changes: &[Change]) -> Vec<
                 (us / 1000 >= alone_from_ms).then_some(PARTNER).as_slice(),
             );
         }
-        while let Some(batch) = dispatch.next_batch(now) {
+        busy_ns = busy_ns.max(us * 1000);
+        while busy_ns < (us + 100) * 1000
+            && let Some(batch) = dispatch.next_batch(now)
+        {
+            busy_ns += copy_ns * batch.addresses().count() as u64;
             let activation = Command::parse(&batch.signed).unwrap().head.activation();
             batch.addresses().for_each(|to| sent[usize::from(to.port())].push((us, activation)));
         }
@@ -97,6 +113,13 @@ fn a_steps_copies_go_to_slow_links_first_and_no_correction_starves_the_second_on
     let [first, second] = reached_ms(&corrected, |_| true);
     assert!(first <= 35 && second <= 56, "{first}, {second}");
     assert!(corrected.iter().all(|copies| copies.last().unwrap().1 == -500));
+}
+
+#[test]
+fn a_relay_that_cannot_keep_the_pace_sends_a_steps_correction_before_its_second_copies() {
+    let sent = play_at(1500, 1, 60_000, NEVER, &[(0, 0, -450), (20, 0, -560)]);
+    let [first, second] = reached_ms(&sent, |activation| activation == -560);
+    assert!(first <= 90 && second <= 160, "{first}, {second}");
 }
 
 /// How old a ramp's command gets at a device before the next arrives, of those that leave from then on.
