@@ -9,14 +9,23 @@ use nordlicht_core::Mono;
 
 use crate::dispatch::Thrift;
 
-/// A device that lacks an answer or a command greets several times, and that counts once.
+/// A device that lacks an answer or a command greets again and again. Hellos that follow each other within this are of one
+/// occasion.
 const ONE_OCCASION: Duration = Duration::from_secs(2);
 /// Of so many greetings, one may be out of turn.
 const OUT_OF_TURN_ONE_IN: u32 = 16;
 
+#[derive(Clone, Copy)]
+struct Occasion {
+    first: Mono,
+    last: Mono,
+    /// A lost hello has been counted, or is not to be.
+    has_missed: bool,
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Habit {
-    next_occasion: Mono,
+    occasion: Option<Occasion>,
     /// When it would have had all its greetings, had it kept to the pace that is allowed.
     due: Mono,
     /// The most that it can do without.
@@ -24,20 +33,26 @@ pub struct Habit {
 }
 
 impl Habit {
-    /// A device greets three times in a ticket's life. A hello that tells of a lost one always counts, so a link that
-    /// loses much is seldom tried again.
+    /// An occasion counts as one greeting, or as two if a hello was lost. The first doesn't count, since a fleet that
+    /// starts or changes its relays has troubles which say nothing about one link.
     pub fn on_welcome(&mut self, now: Mono, life_s: u8, has_missed: bool) {
-        if now >= self.next_occasion || has_missed {
-            let routine = Duration::from_secs(life_s.into()) / 3;
-            let gap = routine - routine / OUT_OF_TURN_ONE_IN;
-            (self.next_occasion, self.due) =
-                (now + ONE_OCCASION, (self.due.max(now) + gap).min(now + 4 * gap));
-            self.thrift = match self.due.since(now) {
-                ahead if ahead <= 2 * gap => Thrift::HalfTheRenewals,
-                ahead if ahead <= 3 * gap => Thrift::SecondCopies,
-                _ => Thrift::None,
-            };
+        let occasion = self.occasion.get_or_insert(Occasion { first: now, last: now, has_missed: true });
+        let is_new = now.since(occasion.last) >= ONE_OCCASION;
+        if is_new {
+            (occasion.first, occasion.has_missed) = (now, false);
         }
+        let greetings = u32::from(is_new) + u32::from(has_missed && !occasion.has_missed);
+        (occasion.last, occasion.has_missed) = (now, occasion.has_missed || has_missed);
+        // A device greets three times in a ticket's life.
+        let routine = Duration::from_secs(life_s.into()) / 3;
+        let gap = routine - routine / OUT_OF_TURN_ONE_IN;
+        self.due = (self.due.max(now) + greetings * gap).min(now + 4 * gap);
+        self.thrift = match self.due.since(now) {
+            _ if now.since(occasion.first) >= ONE_OCCASION => Thrift::None,
+            ahead if ahead <= 2 * gap => Thrift::HalfTheRenewals,
+            ahead if ahead <= 3 * gap => Thrift::SecondCopies,
+            _ => Thrift::None,
+        };
     }
 }
 
@@ -64,6 +79,17 @@ mod tests {
             }
         }
         (out_of_turn, regular_s)
+    }
+
+    #[test]
+    fn a_device_that_keeps_greeting_gets_everything_and_a_hard_start_is_not_held_against_it() {
+        let mut habit = Habit::default();
+        let mut thrift_at = |ms: u64, has_missed| {
+            habit.on_welcome(Mono(ms * 1000), 60, has_missed);
+            habit.thrift
+        };
+        assert_eq!((0..9).map(|turn| thrift_at(800 * turn, true)).last(), Some(Thrift::None));
+        assert_eq!([10_000, 30_000].map(|ms| thrift_at(ms, false)), [Thrift::HalfTheRenewals; 2]);
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Subscriptions {
         }
         if std::mem::replace(&mut self.partner, partner) != partner {
             // A NAT lets a new relay through only once the device has greeted it.
-            self.listeners.iter_mut().for_each(|listener| listener.hears_partner = false);
+            self.listeners.iter_mut().for_each(|it| (it.hears_partner, it.habit) = (false, Habit::default()));
         }
         if std::mem::replace(&mut self.rank, rank).is_none() && rank.is_some() {
             self.listeners.iter_mut().for_each(|listener| listener.until = listener.heard + LIFETIME);

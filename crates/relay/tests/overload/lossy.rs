@@ -7,6 +7,18 @@ use super::*;
 
 const FLEET: u32 = 60;
 
+/// What befalls relay 1 soon after the fleet is steady.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    /// The controller says so 70 ms later.
+    Dead,
+    /// Nothing that it sends reaches a device, and the controller can't tell.
+    Mute,
+    /// Its commands have expired when they arrive, though its welcomes come.
+    Late,
+}
+
 /// Over all devices, from when they are steady.
 #[derive(Debug, Default)]
 struct Tally {
@@ -16,10 +28,10 @@ struct Tally {
     reverted: usize,
 }
 
-/// Relays that are told of an `absent` partner save nothing.
-fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
+fn play((loss, fault, seed): (f64, Fault, u64), saves: bool, seconds: u64) -> Tally {
     let mut devices = Vec::from_iter((0..FLEET).map(|id| boot(id, false)));
-    let (mut relays, mut rng) = ([0, 1].map(Relay::new), SmallRng::seed_from_u64(1));
+    let (mut relays, mut rng) = ([0, 1].map(Relay::new), SmallRng::seed_from_u64(seed));
+    let struck_ms = STEADY_S * 1000 + rng.random_range(0..2000);
     let (mut up, mut down) = (VecDeque::<(u64, u32, Sent)>::new(), VecDeque::<(u64, u32, Bytes)>::new());
     let (mut wires, mut tally) = (Wires::default(), Tally::default());
     for ms in 0..(STEADY_S + seconds) * 1000 {
@@ -50,13 +62,19 @@ fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
             relays[usize::from(relay)].on_hello(id, bundled, frame);
         }
         let renewal = (ms % 315 == 1).then(|| command(ms, &relays));
-        for relay in &mut relays {
+        // Relays that are told of an absent partner save nothing.
+        let absent = if !saves || fault == Fault::Dead && ms >= struck_ms + 70 { &[0, 1][..] } else { &[] };
+        for (relay, fault) in
+            relays.iter_mut().zip([Fault::None, if ms >= struck_ms { fault } else { Fault::None }])
+        {
             if let Some(renewal) = renewal.clone() {
                 relay.dispatch.push(Mono(now.0), renewal, Purpose::Renewal { turn: true }, absent);
             }
             relay.run(ms, |ids, datagram| {
-                tally.commands += usize::from(datagram[0] == Kind::Command as u8);
-                down.extend((!rng.random_bool(loss)).then_some((ms + LINK_MS, ids.start, datagram)));
+                let is_command = datagram[0] == Kind::Command as u8;
+                tally.commands += usize::from(is_command);
+                let works = fault == Fault::None || fault == Fault::Late && !is_command;
+                down.extend((works && !rng.random_bool(loss)).then_some((ms + LINK_MS, ids.start, datagram)));
             });
         }
     }
@@ -67,7 +85,7 @@ fn play(loss: f64, absent: &[u16], seconds: u64) -> Tally {
 fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_nor_greets_a_tenth_more() {
     const SECONDS: u64 = 1200;
     for (loss, most_a_second) in [(0.0005, 1.8), (0.05, 6.4)] {
-        let [saving, lavish] = [&[][..], &[0, 1]].map(|absent| play(loss, absent, SECONDS));
+        let [saving, lavish] = [true, false].map(|saves| play((loss, Fault::None, 1), saves, SECONDS));
         let each = |count| count as f64 / f64::from(FLEET) / SECONDS as f64;
         assert!(saving.reverted == 0 && 10 * saving.hellos < 11 * lavish.hellos, "{saving:?}, {lavish:?}");
         assert!(
@@ -75,4 +93,46 @@ fn a_good_link_gets_under_two_commands_a_second_and_a_lossy_one_neither_reverts_
             "{saving:?}, {lavish:?}"
         );
     }
+}
+
+#[test]
+fn no_device_on_a_lossy_link_reverts_when_one_relay_fails_in_any_way() {
+    for fault in [Fault::Dead, Fault::Mute, Fault::Late] {
+        for seed in 0..4 {
+            let tally = play((0.01, fault, seed), true, 20);
+            assert_eq!(tally.reverted, 0, "{fault:?}, {seed}");
+        }
+    }
+}
+
+#[test]
+fn sweep() {
+    std::thread::scope(|s| {
+        for loss in [0.002, 0.01, 0.05] {
+            for fault in [Fault::Dead, Fault::Mute, Fault::Late] {
+                s.spawn(move || {
+                    let r = [true, false].map(|saves| {
+                        let all = Vec::from_iter((0..150).map(|seed| play((loss, fault, seed), saves, 20)));
+                        (
+                            all.iter().filter(|it| it.reverted > 0).count(),
+                            all.iter().map(|it| it.reverted).sum::<usize>(),
+                            all.iter().map(|it| it.hellos).sum::<usize>() as f64 / 150.0 / 60.0,
+                        )
+                    });
+                    println!("{loss} {fault:?} {r:?}");
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn sweep2() {
+    std::thread::scope(|s| {
+        for loss in [0.0005, 0.002, 0.01, 0.05, 0.1] {
+            s.spawn(move || {
+                println!("{loss} {:?}", [true, false].map(|saves| play((loss, Fault::None, 1), saves, 1200)));
+            });
+        }
+    });
 }

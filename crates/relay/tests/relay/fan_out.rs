@@ -393,7 +393,7 @@ fn a_hello_buys_the_next_renewal_and_a_device_that_greets_out_of_turn_gets_each_
         [3, 4].map(|port| sent.each_ref().map(|ports| u8::from(ports.contains(&port))))
     };
     let bought = [1, 0, 0, 0, 0, 0, 0, 0];
-    assert_eq!(greet_and_listen(), [[1, 1, 0, 1, 0, 1, 0, 1], bought]);
+    assert_eq!([greet_and_listen(), greet_and_listen()], [[[1, 1, 0, 1, 0, 1, 0, 1], bought]; 2]);
     assert_eq!(greet_and_listen(), [[1; 8], bought]);
     assert_eq!(greet_and_listen(), [[1; 8]; 2]);
 }
