@@ -17,7 +17,6 @@ const OUT_OF_TURN_ONE_IN: u32 = 16;
 
 #[derive(Clone, Copy)]
 struct Occasion {
-    first: Mono,
     last: Mono,
     /// A lost hello has been counted, or is not to be.
     has_missed: bool,
@@ -36,11 +35,10 @@ impl Habit {
     /// An occasion counts as one greeting, or as two if a hello was lost. The first doesn't count, since a fleet that
     /// starts or changes its relays has troubles which say nothing about one link.
     pub fn on_welcome(&mut self, now: Mono, life_s: u8, has_missed: bool) {
-        let occasion = self.occasion.get_or_insert(Occasion { first: now, last: now, has_missed: true });
-        let is_new = now.since(occasion.last) >= ONE_OCCASION;
-        if is_new {
-            (occasion.first, occasion.has_missed) = (now, false);
-        }
+        let is_repeat = self.occasion.is_some_and(|it| now.since(it.last) < ONE_OCCASION);
+        let is_new = self.occasion.is_some() && !is_repeat;
+        let occasion = self.occasion.get_or_insert(Occasion { last: now, has_missed: true });
+        occasion.has_missed &= !is_new;
         let greetings = u32::from(is_new) + u32::from(has_missed && !occasion.has_missed);
         (occasion.last, occasion.has_missed) = (now, occasion.has_missed || has_missed);
         // A device greets three times in a ticket's life.
@@ -48,7 +46,8 @@ impl Habit {
         let gap = routine - routine / OUT_OF_TURN_ONE_IN;
         self.due = (self.due.max(now) + greetings * gap).min(now + 4 * gap);
         self.thrift = match self.due.since(now) {
-            _ if now.since(occasion.first) >= ONE_OCCASION => Thrift::None,
+            // Its trouble may not be over, and its next hello may be lost.
+            _ if is_repeat => Thrift::None,
             ahead if ahead <= 2 * gap => Thrift::HalfTheRenewals,
             ahead if ahead <= 3 * gap => Thrift::SecondCopies,
             _ => Thrift::None,
@@ -73,9 +72,12 @@ mod tests {
             let has_lost = is_regular && rng.random_ratio(1, lasts_s);
             (out_of_turn, regular_s) = (out_of_turn + u32::from(has_lost), regular_s + u32::from(is_regular));
             if has_lost || second % 20 == 7 || second == 0 {
-                [0, 200_000]
-                    .into_iter()
-                    .for_each(|us| habit.on_welcome(Mono(second * 1_000_000 + us), 60, false));
+                // Four datagrams may be lost, and a renewal comes 1.6 times a second.
+                let has_missed = rng.random_bool(2.5 / f64::from(lasts_s));
+                habit.on_welcome(Mono(second * 1_000_000), 60, false);
+                if has_missed {
+                    habit.on_welcome(Mono(second * 1_000_000 + 200_000), 60, true);
+                }
             }
         }
         (out_of_turn, regular_s)
@@ -88,7 +90,8 @@ mod tests {
             habit.on_welcome(Mono(ms * 1000), 60, has_missed);
             habit.thrift
         };
-        assert_eq!((0..9).map(|turn| thrift_at(800 * turn, true)).last(), Some(Thrift::None));
+        thrift_at(0, true);
+        assert!((1..9).all(|turn| thrift_at(800 * turn, true) == Thrift::None));
         assert_eq!([10_000, 30_000].map(|ms| thrift_at(ms, false)), [Thrift::HalfTheRenewals; 2]);
     }
 

@@ -104,35 +104,3 @@ fn no_device_on_a_lossy_link_reverts_when_one_relay_fails_in_any_way() {
         }
     }
 }
-
-#[test]
-fn sweep() {
-    std::thread::scope(|s| {
-        for loss in [0.002, 0.01, 0.05] {
-            for fault in [Fault::Dead, Fault::Mute, Fault::Late] {
-                s.spawn(move || {
-                    let r = [true, false].map(|saves| {
-                        let all = Vec::from_iter((0..150).map(|seed| play((loss, fault, seed), saves, 20)));
-                        (
-                            all.iter().filter(|it| it.reverted > 0).count(),
-                            all.iter().map(|it| it.reverted).sum::<usize>(),
-                            all.iter().map(|it| it.hellos).sum::<usize>() as f64 / 150.0 / 60.0,
-                        )
-                    });
-                    println!("{loss} {fault:?} {r:?}");
-                });
-            }
-        }
-    });
-}
-
-#[test]
-fn sweep2() {
-    std::thread::scope(|s| {
-        for loss in [0.0005, 0.002, 0.01, 0.05, 0.1] {
-            s.spawn(move || {
-                println!("{loss} {:?}", [true, false].map(|saves| play((loss, Fault::None, 1), saves, 1200)));
-            });
-        }
-    });
-}
