@@ -16,6 +16,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Priority separation](priority-separation.md)
 - [A relay's fan-out](fan-out.md)
 - [Fewer datagrams for direct devices](direct-devices.md)
+- [Lists in place, and fewer repeats for direct devices](thrift.md)
+- [A thread for votes](votes-thread.md)
+- [What a relay costs with bundled devices](relay-cost.md)
 - [Sending through AF_XDP](af-xdp.md)
 - [The cost of relays, controllers, coordinators and aggregators](control-cost.md)
 - [Members that rest](resting-members.md)

@@ -10,4 +10,6 @@
 
 **Cost:** a direct device gets 6.3 renewals a second again, where it got 3.3, and relays send that many more. Devices behind concentrators never had turns.
 
-**Test:** the simulation owes every command to every device again (`world/timeliness.rs`), and plays that seed.
+**Since then,** renewals that say nothing new are [saved on again](../thrift.md). New bounds still come from both relays.
+
+**Test:** the simulation owes every device each command that orders anything new (`world/timeliness.rs`), and plays that seed.

@@ -14,4 +14,6 @@
 | 300 | Tickets of 9 s |
 | 250 | Those, delays of 0.1 to 2.4 s, and bundled devices that greet by turns |
 
+Nor did one in [2,700 runs of direct devices on lossy links](../thrift.md), beside a relay that was dead or mute, or whose commands came too late.
+
 [takeover-uncounts-new-tickets](takeover-uncounts-new-tickets.md) and [split-reverts-devices](split-reverts-devices.md) would each explain it, and these runs had their fixes. Nothing shows that either was its cause.
