@@ -8,7 +8,7 @@ from pathlib import Path
 from harness import Json
 
 from .case import CASES, ROOT, Case, NoVerdict, Stage, Wrong
-from .drills import drill, overloaded, unacked
+from .drills import drill, late, overloaded, reverted, unacked
 
 
 def heatwave(report: Json, out: Path) -> Wrong | None:
@@ -37,7 +37,24 @@ def slow_drain(stage: Stage) -> Wrong | None:
     return Wrong(f"the backlog took {seconds} s to drain", seconds) if seconds > 32 else None
 
 
+def on_narrow_links(name: str) -> Case:
+    """One of drills/narrow, in which no device may revert and no step be late."""
+
+    def play(stage: Stage) -> Wrong | None:
+        folder, out = ROOT / "drills/narrow", stage.folder / "drill"
+        subprocess.run([sys.executable, folder / "play", stage.binary, out, folder / f"{name}.toml"])
+        if not (path := out / "report.json").exists():
+            raise NoVerdict("the drill was not played to its end")
+        if not (report := json.loads(path.read_text()))["safe"]:
+            return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
+        return late(report, out) or reverted(report, out)
+
+    return Case("full-relay-links", f"narrow-{name}", play, cores=8)
+
+
 CASES += [
+    on_narrow_links("acks-late"),
+    on_narrow_links("blackout"),
     Case("worst-day-collapses", "pause-at-70-percent", slow_drain, cores=10),
     drill("heatwave-fails-now-and-then", "drills/heatwave.toml", heatwave, cores=24),
     drill("split-leaves-readings-unacked", "drills/site-split.toml", unacked, cores=30),

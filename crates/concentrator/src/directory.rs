@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
+use nordlicht_core::pacer::Pacer;
 use nordlicht_wire::{CommandHead, DeviceId, Hello, Kind, Seat};
 use rustc_hash::FxHashMap;
 
@@ -17,6 +18,10 @@ const IDLE: Duration = Duration::from_secs(2);
 const BARRED_FOR: Duration = Duration::from_secs(2);
 /// One that has been silent this long gets no more commands. A healthy device greets every 20 to 40 s.
 const LIFETIME: Duration = Duration::from_secs(100);
+/// One link's hellos, reminders and notices may be this far apart on average, which is twice a device's quickest pace,
+const HELLO_GAP: Duration = Duration::from_millis(200);
+/// and so many may come at once.
+const HELLO_BURST: u32 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Name {
@@ -40,6 +45,8 @@ struct Link {
     /// Until then its hellos are dropped, so that its device goes direct.
     barred_until: Mono,
     newest: Newest,
+    /// Its share of what [`Hellos`] passes on.
+    hellos: Pacer,
 }
 
 /// Why a frame is not passed on.
@@ -49,6 +56,8 @@ pub enum Barred {
     Full,
     /// Another link has its seat.
     SeatTaken,
+    /// Its link greets more often than any firmware should, and would use up its neighbours' allowance.
+    TooOften,
 }
 
 /// An ack is routed by its seat, so a seat stays with its link. Otherwise two devices with one id would each get half of
@@ -79,7 +88,16 @@ impl Directory {
     ) -> Result<bool, Barred> {
         let index =
             self.by_address.get(&from).copied().or_else(|| self.add(now, from)).ok_or(Barred::Full)?;
-        self.links[usize::from(index)].heard = now;
+        let link = &mut self.links[usize::from(index)];
+        link.heard = now;
+        if Hellos::takes(kind) {
+            link.hellos
+                .wait(now, HELLO_GAP * (HELLO_BURST - 1))
+                .is_zero()
+                .then_some(())
+                .ok_or(Barred::TooOften)?;
+            link.hellos.spend(now, HELLO_GAP);
+        }
         if let Some(name) = Name::of(kind, frame) {
             self.claim(now, index, name)?;
             let which = usize::from(matches!(name, Name::Device(_)));
@@ -138,7 +156,15 @@ impl Directory {
 
     fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
         let newest = Newest::default();
-        let link = Link { address, heard: now, seated: now, names: [None; 2], barred_until: now, newest };
+        let link = Link {
+            address,
+            heard: now,
+            seated: now,
+            names: [None; 2],
+            barred_until: now,
+            newest,
+            hellos: Pacer::default(),
+        };
         let index = if self.links.len() < MAX_DEVICES {
             self.links.push(link);
             self.links.len() as u16 - 1
@@ -218,6 +244,16 @@ mod tests {
             "the first has gone, or has another address"
         );
         assert!(hello(&mut directory, 6800).is_ok());
+    }
+
+    #[test]
+    fn a_link_that_greets_without_end_gets_only_its_share() {
+        let (mut directory, hello) = (Directory::default(), Hello::default().seal(&Key([0; 16])));
+        let mut passes = |ms: u64, port| {
+            directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Hello, &hello).is_ok()
+        };
+        assert_eq!((0..=10_000).filter(|ms| passes(*ms, 1)).count() as u32, HELLO_BURST + 50);
+        assert!(passes(10_000, 2));
     }
 
     #[test]

@@ -32,15 +32,17 @@ enum Cause {
     Stranger,
     Full,
     SeatTaken,
+    TooOften,
     Backlog,
     Unsent,
 }
 
-const CAUSES: [&str; 6] = [
+const CAUSES: [&str; 7] = [
     "malformed",
     "to or from an address outside `servers`",
     "from devices beyond the limit of 2,000",
     "from a second device on one seat",
+    "from a device that greets too often",
     "commands that came faster than they could be fanned out",
     "copies of commands that the kernel had no room or no route for",
 ];
@@ -218,6 +220,7 @@ impl Concentrator<'_> {
             let is_repeat = directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
                 Barred::Full => Cause::Full,
                 Barred::SeatTaken => Cause::SeatTaken,
+                Barred::TooOften => Cause::TooOften,
             })?;
             forward(&mut directory.hellos, server, kind, frame, is_repeat);
             if kind == Kind::Hello {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, Directory, FanOuts, Hellos};
+use nordlicht_concentrator::{Barred, Bundler, Directory, FanOuts, Hellos};
 use nordlicht_core::{Mono, Role};
 use nordlicht_wire::{FeederId, Kind, Notice, Says, frames};
 
@@ -48,8 +48,9 @@ impl Substation {
             Payload::Envelope(server, bytes) => {
                 for (kind, frame) in frames(bytes).flatten() {
                     let mut send = sender(feeder, self.port, network);
-                    if self.directory.on_frame(now, from.address(), kind, frame).is_err() {
+                    if let Err(barred) = self.directory.on_frame(now, from.address(), kind, frame) {
                         Notice::about(frame, Says::Barred)
+                            .filter(|_| barred == Barred::SeatTaken)
                             .iter()
                             .for_each(|it| send(from.address(), &it.frame()));
                     } else if !Hellos::takes(kind) {
