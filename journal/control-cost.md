@@ -92,3 +92,23 @@ Missing votes count against a move, so that could only delay small steps and ram
 - **Neighbours that choose the same relay** (f25fe2d5) were to halve the datagrams of hellos. One held 7.6 hellos in place of 6.4, which is under 1% of what a relay receives. That is not worth a rule in firmware.
 - **Rarer hellos** loosen a device's bound on the relays' clocks, which drift takes from each command's life.
 - **Gateways that send loads straight to controllers** would spare the aggregators 7% more. But a controller would have one way to hear each gateway, and be woken by all of them.
+
+## With 2,400 feeders
+
+With 2 million devices in `worst-day`, three controllers took 0.64 cores in calm, on Zen 4 and without LTO. The guess was waking and small datagrams, but the kernel had only 13%. The cost goes with the feeders:
+each controller takes 48,000 returns a second. By `perf`, the census took about 16%, `memmove` 9%, the estimator 16%, and decoding 10%.
+
+| Change | What it spares |
+|---|---|
+| A return is taken in place, and its rolls are noted only if they have changed | Three copies of the claims, and two look-ups in a tree |
+| Settling and steering borrow the claims | Most of their copies for each feeder |
+| A list of loads is dated by its first two numbers | Decoding a whole load of each list, though most lists are dropped |
+| Encoded claims have room for 128 bytes, and are decoded where they lie | Allocations |
+
+**Their gain was not measured, and the aim of half is not met by any estimate.** They touch about a fifth of the profile. Of four alternating runs with 160,000 devices, one never became steady and three were void, with up to 40 s of steal.
+
+| Not built | Why |
+|---|---|
+| A standby at ease takes only every second round of returns | It would save up to a sixth. But its first command after a handover could count fewer tickets than the holder's last, and those devices would fall to their default |
+| Fewer calm votes | They are 89,000 of about 140,000 small datagrams a second with 4 million devices, by arithmetic. Two thirds are of the 940 members that never rest, whose number sets the odds against liars |
+| Hellos that wait 8 ms in calm | It would save about 6% of those datagrams. A device takes the wait for its link's, which blurs the order of a fan-out and its claim to a long ticket |

@@ -1,6 +1,6 @@
 # site-loss-late
 
-**Open.** Two causes are known, and have [remedies](#remedies). The first sighting is not explained.
+**Open [with direct devices](#with-direct-devices).** Behind concentrators it [no longer shows](#with-bounded-greetings). The first sighting is not explained.
 
 **Found by** drills on an idle machine and on separate machines, and by random scenario 41004.
 
@@ -54,6 +54,17 @@ The eleven moments that the known issue once played are all on time now, and gat
 **At a smaller size it doesn't show.** With 160,000 devices on three relays and six cores, an edge came every 0.4 s around the relays' replacement. In two runs none took over 65 ms.
 A relay there had half the seats of the drill's. So reading a copied census in pieces, the likeliest remedy, still has nothing to be measured by short of 30 idle cores.
 
+## With bounded greetings
+
+Votes now have a thread of their own, and a site's loss brings [no storm of greetings](../bounded-greetings.md). The three site drills were also given four more steps while relays are replaced. Each figure is one valid run, and the slowest region's slowest step in ms:
+
+| Devices | `site-lost` | `site-split` | `site-storm` |
+|---|---|---|---|
+| 240,000 on three relays and 8 cores of Zen 4, with the added steps | 68 | 75 | 77 |
+| A million on 32 cores of Zen 3, without them | Not run | 79 | 75, beside the step in the takeover |
+
+The two changes were not measured apart.
+
 ## With direct devices
 
 `audit/scenarios/site-lost-direct.toml` has 6,000 direct devices on the two relays that are left. Of three runs on four cores of a busy machine, one passed with 98 ms, one was void, and one had edges of 154 and 125 ms.
@@ -63,3 +74,4 @@ The time goes into the copies: at the edge of 125 ms, the first commands had rea
 At the other, the simulator ran up to 30 ms late too. So a relay is short of CPU time once it has half again as many devices. More senders [have made that worse](../fan-out.md#fewer-threads), and no cheaper copy was tried.
 
 The drill is the case `site-lost-direct`, which runs only by name.
+Two later runs shared their cores with builds, and were void and late even before the fault. So it is not known whether the relays' cheaper copies have ended this.

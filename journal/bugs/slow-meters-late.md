@@ -24,6 +24,9 @@ Milliseconds until the command, as median / worst of 40, with 40% of meters that
 A prototype of that poll took the test's ten steps from 69 to 118 ms to at most 65, with eight on time. It was not kept, and not tried against liars. It must wait for the slowest links, and so still misses the 60 ms.
 Meters that average never repeat a value, nor do resting members, so it would help only holding meters in regions of under 5,000. The protocol already tells those not to vote.
 
+**Spans by sample time** were worked out, and not built. That poll of the lively members needs about 140 unanimous votes, which are 14 ms of samples, and the slowest links' 40 ms: about 55 in all, so it might just pass the test.
+It would still do nothing for meters that average, which look lively, so the issue would stay open with one more poll that liars could try.
+
 **Cost:** the poll of all is up to twice as much work while votes are not calm.
 
 **Tests:** `known_slow_meters_late`. With 49% of meters that update once a second, a step is still commanded within 250 ms: `a_step_is_followed_in_a_quarter_of_a_second_with_nearly_half_of_the_meters_slow`.
