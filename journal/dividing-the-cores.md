@@ -47,8 +47,8 @@ gateways off were not measured apart.
 Both starts that failed were stuck at 195 to 315 ms of lag, on 20 or 21 cores for a fleet that needs 12. A device that was over 200 ms late was refused the plain visit, and its full wake costs far more.
 Before time 0 it then skipped whole windows, which held it just at that lag. The plain visit now takes a device until it is 1 s late, and nothing is skipped sooner before time 0 than after.
 
-**Open:** after a stall of 450 ms, the plain visit and the full wake can differ by about two frames that are no readings, for 100 overloaded homes. That showed at three of eight times for the stall, and never without an
-overload or with a stall of 150 ms. The readings are the same. The cause was not found.
+After a stall of 450 ms, the plain visit and the full wake differed by about two frames that are no readings, for 100 overloaded homes. That showed at three of eight times for the stall, and never without an
+overload or with a stall of 150 ms. [late-devices.md](late-devices.md) has the cause and its mend.
 
 ## Boots
 

@@ -19,6 +19,9 @@ those steps. The home claims when it leaves the range, and before anything that 
 The test against the general way then found a report that went one window later. Its wait was counted from the time of the claim, so a claim before each sample had shortened it again and again. It is now counted from the next slot that can
 send the report. For firmware, a changed report may go up to a window sooner than it did, and still never within 5 s of the last.
 
+A stall in that test showed a second difference. A device that lacks acks puts its report off by up to five windows, and each claim brings the report of a change forward again. A home that didn't claim
+reported later, which spread the reports of an overloaded feeder. So the range is now empty while a claim would move the report. The test then agreed at all 18 times that were tried for the stall.
+
 **A backlog stays outside** until 16 readings in a row would have fitted inside.
 
 **A device without acks rests between its turns.** Its greetings come once in 16 windows, at a turn that follows from its seat. So `seek` returns at once in the others, and `is_quiet_until` holds for them, until the first trial of
@@ -34,6 +37,8 @@ the direct way at 8 s. Before and after, 300 random histories gave the same 668,
 | Plain too | 1,013 | 330 |
 
 A calm device takes 943, and 420 for its acks. A join every second window adds about 500 with its sealing and bundling, which the protocol asks for.
+
+**My plain loop had a cliff.** It refused samples that were over 200 ms late, so a shard that was so late got dearer, and stayed late. [dividing-the-cores.md](dividing-the-cores.md) has how that was found.
 
 ## What is left
 

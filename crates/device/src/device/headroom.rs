@@ -63,21 +63,26 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         contacts.greeter.baseline_w.take_if(|told_w| has_changed(*told_w, claim.baseline_w));
         (self.edition, self.has_tidings) = (contacts.reporter.edition, contacts.has_tidings());
         if contacts.reporter.is_outdated(&claim) {
-            let wait = contacts
-                .reporter
-                .next_change
-                .ms_since(self.schedule.next_leading())
-                .div_ceil(nordlicht_wire::WINDOW_MS);
-            (self.edition, self.report_in) = (0, self.report_in.min(wait as u8));
+            (self.edition, self.report_in) = (0, self.report_in.min(self.windows_until_change()));
         }
         if self.has_news() || self.contacts().greeter.owes_baseline(false) {
             self.greet_at = self.greet_at.min(now);
         }
     }
 
+    /// The leading slots that must pass before a change may be reported.
+    fn windows_until_change(&self) -> u8 {
+        let next_change = self.contacts().reporter.next_change;
+        next_change.ms_since(self.schedule.next_leading()).div_ceil(nordlicht_wire::WINDOW_MS) as u8
+    }
+
     /// The baselines that would mean no more to [`Self::set_claim`] than the present one, since they have changed from the
     /// same stated ones. While the device only [wakes plainly](Self::plain_wake), its host may keep those to itself.
+    /// There are none while any claim would bring a report forward.
     pub fn like_baselines_w(&self) -> RangeInclusive<i64> {
+        if self.edition == 0 && self.report_in > self.windows_until_change() {
+            return RangeInclusive::new(1, 0);
+        }
         let Contacts { claim, reporter, greeter, .. } = self.contacts();
         let (present_w, mut lowest_w, mut highest_w) = (i64::from(claim.baseline_w), i64::MIN, i64::MAX);
         for stated_w in [reporter.last.map(|last| last.baseline_w), greeter.baseline_w].into_iter().flatten()

@@ -118,6 +118,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 return Some(now);
             }
         }
+        // Putting off the report of a change is a chore, since the next claim may undo that.
+        if self.edition == 0 && self.lacks_acks(now) {
+            return Some(now);
+        }
         Some(
             self.schedule
                 .local(unhurried_turn(self.seat, window).start_ms())

@@ -247,8 +247,10 @@ fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() 
         stage.run_ms(2000);
         stage.order(Order::End { id: 4 });
         stage.order(Order::End { id: 1 });
-        stage.run_ms(3500);
-        // The shard stalls for over two windows.
+        stage.run_ms(1300);
+        // The shard stalls for over two windows, twice. The first time, acks are then missed while reports are due.
+        stage.now_us += 450_000;
+        stage.run_ms(2200);
         stage.now_us += 450_000;
         stage.run_ms(1500);
         (std::mem::take(&mut stage.prints), stage.finish())
