@@ -36,12 +36,39 @@ fn a_mixed_train_saves_and_acks_what_its_frames_would_one_by_one() {
     }
 }
 
+const NEXT: MasterKey = MasterKey([8; 32]);
+
+fn changing_keys() -> Bench {
+    let mut bench = Bench { intake: Intake::new(0, NOW), ..bench() };
+    bench.intake.enrol(&bench.table, &MasterKeys { next: Some(NEXT), ..MASTER.into() });
+    bench
+}
+
 #[test]
-fn no_frame_under_a_seats_last_key_is_taken_after_one_under_its_next() {
-    let (mut bench, next) = (bench(), MasterKey([8; 32]));
-    bench.intake = Intake::new(0, NOW);
-    bench.intake.enrol(&bench.table, &MasterKeys { next: Some(next.clone()), ..MASTER.into() });
-    let changed = |seat| reading(seat, 400).seal(&next.device_key(seat));
+fn no_report_under_a_seats_last_key_is_taken_after_one_under_its_next() {
+    let report = |(counter, master): (u32, MasterKey)| {
+        let (seat, headroom) = (Seat::default(), Headroom { baseline_w: 0, up_w: 1, down_w: 1 }.into());
+        let (meter, connection) = Default::default();
+        HeadroomReport { seat, number: (1, counter), edition: 1, meter, connection, headroom }
+            .seal(&master.device_key(0))
+    };
+    let mut bench = changing_keys();
+    bench.take(&[(1, MASTER), (2, NEXT), (3, MASTER), (4, NEXT)].map(report));
+    let counters = &bench.worker.counters;
+    assert_eq!((counters.headroom_reports, counters.rejected_forged), (3, 1));
+}
+
+#[test]
+fn forged_frames_make_no_room_in_the_ledger() {
+    let mut bench = bench();
+    bench.take(&Vec::from_iter((0..10).map(|seat| reading(seat, 0).seal(&Key([1; 16])))));
+    assert!(bench.ledger.is_empty() && bench.worker.counters.rejected_forged == 10);
+}
+
+#[test]
+fn no_reading_under_a_seats_last_key_is_taken_after_one_under_its_next() {
+    let mut bench = changing_keys();
+    let changed = |seat| reading(seat, 400).seal(&NEXT.device_key(seat));
     let train = (0..10).flat_map(|seat| [changed(seat), sealed(reading(seat, 200))]);
     bench.take(&Vec::from_iter(train));
     let changes = bench.intake.cells.iter().filter(|cell| cell.window() == NOW.minus(2));
