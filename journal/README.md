@@ -148,6 +148,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Live readings in batches](live-batches.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
+- [A lane for backlogs, in place of a budget](backlog-lane.md)
 - [Repair within the budget, and spare time that is real](paced-repair.md)
 - [Taking a backlog only after a rest](rest-before-backlog.md)
 - [Four fixed partners for each gateway](fixed-partners.md)

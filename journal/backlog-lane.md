@@ -61,3 +61,6 @@ Seed 1 of the [simulated overload](simulated-overload.md), with each change adde
 - **After a pause, the sockets hold a second or two of readings that have grown old.** One by one they cost as much as live ones, at the worst moment. A thread that is behind now sheds them, and they come again in batches.
 - **A fleet that stopped sampling with a backlog took 27 s to drain it.** Such a device sends an old reading in the place of each new one, whatever its credit. Those waited in the lane for over a second,
   so their devices heard of no turn, resent, and asked for routes. Now one of them in each commit is taken as if it were live.
+- **One of four gateways on a core then stayed behind for good,** shedding 300,000 such readings a second and taking 8,000. It was late, and a late thread shed every single old reading.
+  A reading from before the socket was last empty can't have grown old there, so that one is now taken all the same. Only a unit test shows this.
+- **For 10 s after a pause, every seat got the acks of every commit,** since [a gap makes its link suspect](rarer-acks.md). That takes about half of the spare time at 70%. Gaps that the gateway has caused no longer count.

@@ -45,7 +45,7 @@ def old_cost(folder: Path, drained_s: float) -> float | None:
         if row["node"].startswith("gateway"):
             seconds[row["node"]].append((float(row["t_s"]), float(row["cpu_s"])))
     for line in map(json.loads, (folder / "logs/gateways.jsonl").read_text().splitlines()):
-        readings[line["node"]].append((line["t_s"], line["counters"]["gateway_readings_accepted"]))
+        readings[line["node"]].append((line["t_s"], line["counters"].get("gateway_readings_accepted", 0)))
     more_time, more_readings = (rate(it, *drain) / rate(it, *calm) - 1 for it in (seconds, readings))
     return more_time / more_readings if more_readings > 0.05 else None
 

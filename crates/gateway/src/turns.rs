@@ -118,6 +118,7 @@ impl Turns {
                 self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
                 let account = &mut gateway.workload.account;
                 (account.at, account.queued_for) = (now, now.since(self.queued_since.unwrap_or(now)));
+                account.emptied_at = if is_full { account.emptied_at } else { now };
                 if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
                     break is_full;
                 }

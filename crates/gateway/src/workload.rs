@@ -31,7 +31,8 @@ pub struct Account {
     /// When it last had no work at all, and no urgent work.
     pub rested_at: Mono,
     pub caught_up_at: Mono,
-    /// For how long the socket has not been found empty.
+    /// When the socket was last found empty, and for how long the thread has been trying to empty it.
+    pub emptied_at: Mono,
     pub queued_for: Duration,
 }
 

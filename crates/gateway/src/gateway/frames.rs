@@ -115,7 +115,7 @@ impl Gateway {
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let Some((_, roster)) = &self.view else { return };
         let (time_is_sure, has_rested) = (self.member.time_is_sure(), self.workload.has_rested());
-        let (takes_carried, lane) = (self.member.is_upgraded(), self.lane_limits());
+        let (takes_carried, lane) = (self.member.is_upgraded(), self.lane_limits(time));
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);

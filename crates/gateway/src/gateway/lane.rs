@@ -10,8 +10,10 @@ use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 
 use super::Gateway;
 use super::rhythm::BEATS_A_SECOND;
+use crate::intake::admission::LIVE_MS;
 use crate::intake::turn::{Found, LIVE_FOR_EACH_OLD};
 use crate::intake::{Context, Limits};
+use crate::workload::Account;
 
 /// Until it knows its pace, the lane expects as many old readings as it could take live ones in so many seconds' spare time.
 const START_S: f32 = 2.0;
@@ -71,8 +73,14 @@ impl Gateway {
         self.member.time(now).is_some_and(|time| self.step_lane(time))
     }
 
-    pub(super) fn lane_limits(&self) -> Limits {
-        Limits { is_full: self.lane.is_full, is_late: !self.workload.has_caught_up(), step: self.lane.step }
+    pub(super) fn lane_limits(&self, time: ClusterTime) -> Limits {
+        let Account { at, emptied_at, .. } = self.workload.account;
+        Limits {
+            is_full: self.lane.is_full,
+            is_late: !self.workload.has_caught_up(),
+            resent_before_ms: time.ms().saturating_sub(at.since(emptied_at).as_millis() as u64 + LIVE_MS),
+            step: self.lane.step,
+        }
     }
 
     fn step_lane(&mut self, time: ClusterTime) -> bool {

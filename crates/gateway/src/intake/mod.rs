@@ -76,8 +76,10 @@ impl SeatState {
     /// A device that doesn't sample sends an old reading in the place of each new one. One of those in a commit is taken
     /// as if it were live. Without its ack, the device would hear of no turn, and look for another gateway.
     #[inline]
-    fn takes_stand_in(&self, lane: Limits) -> bool {
-        self.sender.is_none() && self.quota.batches == 0 && !lane.is_late
+    fn takes_stand_in(&self, head: &ReadingHead, lane: Limits) -> bool {
+        self.sender.is_none()
+            && self.quota.batches == 0
+            && (!lane.is_late || head.time_ms < lane.resent_before_ms)
     }
 }
 

@@ -227,7 +227,9 @@ impl Intake {
         }
         if self.old.sheds_late(context.lane) {
             let before = sieve.unusual.len();
-            sieve.unusual.retain(|place| taking.admission.is_live(&head(at(place))));
+            let may_stay =
+                |it: ReadingHead| taking.admission.is_live(&it) || it.time_ms < context.lane.resent_before_ms;
+            sieve.unusual.retain(|place| may_stay(head(at(place))));
             context.worker.counters.shed_backlog += (before - sieve.unusual.len()) as u64;
         }
         let mut rest = &sieve.unusual[..];
@@ -367,7 +369,7 @@ impl Intake {
                 || !context.vouched.covers_all(head.window())
         };
         let sort = taking.admission.sort(head, held, &seat_state.quota, limited, counters)?;
-        if sort == Sort::Old && !taking.has_waited && !seat_state.takes_stand_in(context.lane) {
+        if sort == Sort::Old && !taking.has_waited && !seat_state.takes_stand_in(head, context.lane) {
             let has_room = self.old.has_room_for_late(head.seat.index, self.seat_states.len(), context.lane);
             return if has_room { Some(sort) } else { shed(&mut counters.shed_backlog) };
         }
@@ -385,7 +387,7 @@ impl Intake {
     ) {
         if sort == Sort::Old && !taking.has_waited {
             let seat_state = &mut self.seat_states[reading.head.seat.index as usize];
-            if !seat_state.takes_stand_in(context.lane) {
+            if !seat_state.takes_stand_in(&reading.head, context.lane) {
                 self.queue_old(self.sources[taking.source as usize], [*reading].into_iter(), context);
                 return;
             }

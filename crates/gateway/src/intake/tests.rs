@@ -121,7 +121,12 @@ impl Bench {
             takes_carried: self.takes_carried,
             vouched: &self.vouched,
             has_rested: self.has_rested,
-            lane: intake::Limits { is_full: self.lane_is_full, is_late: self.is_late, step: 100 },
+            lane: intake::Limits {
+                is_full: self.lane_is_full,
+                is_late: self.is_late,
+                resent_before_ms: self.now_ms - 10_000,
+                step: 100,
+            },
             table: &self.table,
             ledger: &mut self.ledger,
             worker: &mut self.worker,

@@ -127,6 +127,16 @@ fn a_device_that_does_not_sample_is_acked_in_each_commit_without_the_lane() {
 }
 
 #[test]
+fn a_late_thread_still_acks_a_device_that_does_not_sample() {
+    let mut bench = Bench { has_rested: false, is_late: true, ..bench() };
+    let sent = [reading(0, 3000), reading(1, 3000), reading(2, 20_000), reading(2, 19_800)];
+    sent.iter().for_each(|it| bench.take(&[sealed(*it)]));
+    let acks = bench.acks();
+    assert_eq!(sent.map(|it| verdicts(&acks, 1, it).len()), [0, 0, 1, 0]);
+    assert_eq!((bench.intake.old.queued(), bench.worker.counters.shed_backlog), (1, 2));
+}
+
+#[test]
 fn devices_that_keep_to_their_credit_lose_nothing_at_any_interval_though_the_lane_is_a_commit_late() {
     for interval in (0..4).map(Interval::from_bits) {
         let (mut bench, each) = (busy(), 2 << interval as u8);
