@@ -63,4 +63,32 @@ Seed 1 of the [simulated overload](simulated-overload.md), with each change adde
   so their devices heard of no turn, resent, and asked for routes. Now one of them in each commit is taken as if it were live.
 - **One of four gateways on a core then stayed behind for good,** shedding 300,000 such readings a second and taking 8,000. It was late, and a late thread shed every single old reading.
   A reading from before the socket was last empty can't have grown old there, so that one is now taken all the same. Only a unit test shows this.
-- **For 10 s after a pause, every seat got the acks of every commit,** since [a gap makes its link suspect](rarer-acks.md). That takes about half of the spare time at 70%. Gaps that the gateway has caused no longer count.
+- **For 10 s after a pause, every seat got the acks of every commit,** since [a gap makes its link suspect](rarer-acks.md). In one run the lane took twice as much once that had ended.
+  Gaps that the gateway has caused no longer count. The simulated pause gains only 0.4 s by that, and the one real run since was too noisy to tell.
+
+## Figures
+
+**None of these runs is a pass.** The first four were on eight shared vCPUs of a Zen 4, without LTO, and a live reading's cost there changed by up to a factor of two within a run. All four are void, with the simulator 6 to 130 ms late.
+The gateways had 0.7 of one core. The last row is a release build on a Zen 3, whose host withheld 2.3 cores. No run lost or doubled a reading.
+
+| Drill | Build | Load | Live again, s | Drained, s | Old against live | Owners moved | Unacked |
+|---|---|---|---|---|---|---|---|
+| A pause of 10 s | Before gaps were forgiven | 69% | 3.0 | 15.2 | 0.46, and 0.27 at the end | 0 | 0 |
+| | After | 57%, while the machine slowed | 15.0, and nearly from 1 | 20.6 | 1.12 | 0 | 0 |
+| `heatwave` | Before | 75% | 14.4 | 27.3 | 0.85 | 9 | 0 |
+| | Before | 77% | Never | Never | 1.41 | 17 | 763,000 |
+| `ages`, three runs | Before | 68, 67, 73% | 7.5, 10.4, 8.2 | 21.8, 16.4, 19.0 | | 0 | 0 |
+
+The aims were 12.5 s and half a live reading for the pause. `loss` and `site` were not measured on real processes, nor was any drill at 85%.
+
+In the simulation, a pause of 10 s at 70% drains in 18 s, where 32.8 s are due, and live readings are on time after 0.2 s. A feeder that was away for 594 s loses no reading, though all others come back with 10 s at the same moment.
+
+## What stands in the way
+
+- **The first 2 s after a pause.** Devices ask for routes and repeat their reports. While they count as unheard, the sum of a feeder's load goes seat by seat, and took 6 to 10% of a gateway's time in three profiles.
+- **The first acks of a backlog are held for a second,** until the coordinators know of it. The feeder's turn waits with them.
+- **A whole feeder catches up at 4 to 8 times real time,** even on an idle gateway, where the budget allowed 40. With 3,000 devices, a pause of 20 s drains in 7.4 s, and took 0.9 s. That is the price of the bound on a concentrator's traffic.
+- **At 25 ms a summary can't show which reading is missing,** so devices resend saved ones, and those are compared with the log. In `heatwave` the gateways decoded up to a million readings a second for that, on the core that they shared.
+  Devices that no longer sample are slowest: in one void run, four of 160,000 still held 272 readings after 30 s.
+- **Gateways that share a core all take its spare time.** Each one's urgent work then waits for the others' lanes, its load reads 0.7 to 0.9, and a few percent of the live readings are late now and then. A lane on a thread of the lowest priority would end that.
+- **An heir drains alone.** In the simulation, the loss of one gateway of four at 64% drains in 5.2 to 6.2 s where 5.5 are due, and a rolling restart of six at 70% in 6.6 to 8.2 s where about 4 are.

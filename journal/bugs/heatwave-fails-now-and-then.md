@@ -21,3 +21,9 @@ At 200 ms a summary shows the gaps, so the order stays as it was. The Python dev
 
 **Since then** three [runs at full size](../cost-of-the-fixes.md#recovery) acked every reading, and no overload lasted over 0.6 s. The tester's small drill acked every reading too, and had an overload of 2.2 s.
 0.5.0 had 3.4 s. Their simulators were about a second late, so those runs could trace nothing.
+
+**With [a lane for backlogs](../backlog-lane.md#figures)** it is still open. `drills/overload/heatwave.toml` offers four gateways on one core about a third more than they can take. One void run acked everything, and another left 763,000 readings unacked.
+In that one a gateway shed the retries of devices that no longer sampled. It now takes those, which has not been played on real processes.
+
+The first run had 33 `stale` answers, in three spells of under 0.3 s, 17 to 21 s after the slow disk. Each spell struck all three regions on both aggregators at once, and only windows that were about a second old.
+That is how a gateway looks that has not been heard for a second, so the marks are probably true, and the fault is the starved gateway's. The record doesn't keep an answer's cause.

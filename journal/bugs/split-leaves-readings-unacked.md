@@ -11,3 +11,5 @@ That cause has since been traced, and needs an interval under 200 ms. A reading 
 [Another cause](retries-go-in-circles.md) works at 200 ms, and is fixed. It needs acks that are many seconds late after the sampling has ended. That run's ack p99 was 29 s, but nothing more ties the two together.
 
 **Test:** the case `site-split` plays that drill on 30 cores, and allows one reading in a million. It runs only by name, and has not been played.
+
+With [a lane for backlogs](../backlog-lane.md), the drill passed once with 1 million devices. It has not been played again with 4 million, so this stays open.

@@ -86,3 +86,6 @@ A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and r
   It drains alone, and each feeder that it passes on costs a new copy. The other two rows met their targets narrowly, and miss them by 0.4 s after other changes.
 - **Real processes [drain a pause of 10 s in 43 to 66 s](../cost-of-the-fixes.md#recovery),** where 32 s are promised, and live readings are late meanwhile. Nothing moves there, so none of these changes helps.
   [The causes](../rest-before-backlog.md) are dear old readings, and gateways that share a core. `pause-at-70-percent` may take 68 s, which is just before its drill gives up.
+
+**With [a lane for backlogs](../backlog-lane.md)** in place of the budget, that pause drained in 15 and 21 s, in two void runs. Two of the known test's four rows meet their targets now.
+The loss of one gateway of four misses by up to 0.7 s, and the rolling restart at 70% by about 3 s. That row's live readings are on time after 2.2 to 4.0 s, depending on small changes, and its bound is 4 s.

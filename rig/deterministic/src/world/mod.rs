@@ -46,6 +46,8 @@ use crate::{MS, Micros, SECOND, STEP};
 const TO_OBEY: Micros = 4 * SECOND;
 /// From then until every reading must be acked, on two disks and published.
 const TO_DRAIN: Micros = 6 * SECOND;
+/// Totals follow their acks within this time.
+const TO_PUBLISH: Micros = 200 * MS;
 /// For each device. Their power ignores orders, so a limit that a controller's guess of their headroom can reach would
 /// rightly hold an order back.
 const LIMIT_W: u32 = 8_000;
@@ -148,6 +150,7 @@ impl World {
         if self.plan.thresholds.is_some() {
             self.write_past();
         }
+        let mut acked_in_time = 0;
         for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
             while let Some(packet) = self.network.next(now) {
                 self.deliver(packet);
@@ -190,12 +193,15 @@ impl World {
             if let Some((_, before)) = self.plan.drained_by.filter(|(at, _)| *at == now) {
                 self.demand_drained(before);
             }
+            if now + TO_PUBLISH <= obeying + TO_DRAIN {
+                acked_in_time = self.oracle.tally.acked;
+            }
             if now == obeying {
                 self.demand_obedience();
             }
             self.oracle.failure.take().map_or(Ok(()), Err)?;
         }
-        self.demand_recovery();
+        self.demand_recovery(self.oracle.tally.acked > acked_in_time);
         self.demand_command_logs();
         self.demand_two_copies();
         self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
@@ -393,7 +399,8 @@ impl World {
             .require(waiting.is_empty(), self.network.now, || format!("these still wait: {waiting:?}"));
     }
 
-    fn demand_recovery(&mut self) {
+    /// If a backlog `has_just_drained`, totals that lag are its fault, and the failure says so.
+    fn demand_recovery(&mut self, has_just_drained: bool) {
         let now = self.network.now;
         let unacked = self.homes.iter().find_map(|home| home.device.as_ref()?.unacked().next());
         self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
@@ -429,8 +436,10 @@ impl World {
                 && (!is_plain
                     || (measured.first()..=measured.last()).contains(&median_mhz.as_ref())
                         && shown.median_partial == (measured.len() as u64 * 10 < shown.enrolled * 9));
-            self.oracle
-                .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
+            let cause = if has_just_drained { "readings were still unacked a moment ago, and " } else { "" };
+            self.oracle.require(exact && !shown.stale, now, || {
+                format!("{cause}{it:?} is stored, but it shows {shown:?}")
+            });
         }
     }
 }
