@@ -48,7 +48,12 @@ Both starts that failed were stuck at 195 to 315 ms of lag, on 20 or 21 cores fo
 Before time 0 it then skipped whole windows, which held it just at that lag. The plain visit now takes a device until it is 1 s late, and nothing is skipped sooner before time 0 than after.
 
 After a stall of 450 ms, the plain visit and the full wake differed by about two frames that are no readings, for 100 overloaded homes. That showed at three of eight times for the stall, and never without an
-overload or with a stall of 150 ms. [late-devices.md](late-devices.md) has the cause and its mend.
+overload or with a stall of 150 ms. [late-devices.md](late-devices.md) has the cause and its mend. We first landed
+the test with a time at which it passed, which was wrong. It now has the times that failed.
+
+**Open:** stalls of 250 and 450 ms give one record at all of eleven times, but one of 800 ms differs at three, with or without an overload. In the case that we read, two of 200 devices had other noise in their readings from
+then on, as if their clocks had been set a little otherwise, and bundles left 1 ms apart. Such a stall silences commands for the 900 ms after which devices greet, so we suspect a hello that leaves in another tick.
+`the_short_way_changes_no_reading_after_a_stall_that_silences_commands` is expected to fail.
 
 ## Boots
 

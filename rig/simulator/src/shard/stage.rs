@@ -232,6 +232,18 @@ impl Stage {
 
 #[test]
 fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() {
+    [1300, 1500, 2100].into_iter().for_each(|after_ms| compare_both_ways(after_ms, 450));
+}
+
+/// An open bug: see `journal/dividing-the-cores.md`.
+#[test]
+#[should_panic(expected = "the gateway got other readings")]
+fn the_short_way_changes_no_reading_after_a_stall_that_silences_commands() {
+    compare_both_ways(1500, 800);
+}
+
+/// The shard first stalls so long after the devices' acks are back.
+fn compare_both_ways(after_ms: u64, stall_ms: u64) {
     let [full, short] = [true, false].map(|wakes_all_fully| {
         let mut stage = Stage::new("devices = 200\nfeeders = 2\nlinks = \"ideal\"\nbattery_wh = 40\n[[grid]]\nat = 1.0\nuntil = 2.5\nhz = 49.8");
         stage.shard.world.wakes_all_fully = wakes_all_fully;
@@ -247,9 +259,9 @@ fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() 
         stage.run_ms(2000);
         stage.order(Order::End { id: 4 });
         stage.order(Order::End { id: 1 });
-        stage.run_ms(1300);
+        stage.run_ms(after_ms);
         // The shard stalls for over two windows, twice. The first time, acks are then missed while reports are due.
-        stage.now_us += 450_000;
+        stage.now_us += 1000 * stall_ms;
         stage.run_ms(2200);
         stage.now_us += 450_000;
         stage.run_ms(1500);
