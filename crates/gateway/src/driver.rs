@@ -151,7 +151,6 @@ fn serve(
         disk.must_yield.store(gateway.workload.is_short_of_cores(), Ordering::Relaxed);
         match rest {
             Rest::None => {}
-            _ if hand_over(io.reader.read_spare(), gateway, io.node.now(), &mut io.replies) => {}
             Rest::Nap(nap) => io.node.wait(nap, &[]),
             Rest::Wait(longest) => io.node.wait(longest, &fds),
         }
@@ -210,7 +209,11 @@ impl Host for Io<'_> {
                 .try_recv()
                 .map(|(from, message)| gateway.on_message(now, from, message, out))
                 .is_some(),
-            Step::Spare => gateway.use_spare_time(now, out),
+            // One step of each, since a lost reading's retry is among the repeats.
+            Step::Spare => {
+                gateway.use_spare_time(now, out)
+                    | hand_over(self.reader.read_spare(), gateway, now, &mut self.replies)
+            }
             Step::DiskResults => {
                 self.disk.done.try_iter().map(|done| gateway.on_done(now, done, out)).count() > 0
             }
