@@ -18,6 +18,8 @@ const COMMIT_SPEAKS_FOR: Duration = Duration::from_secs(60);
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
+/// With more than this waiting, it fetches no more. So the disk sets a refill's pace, and no commit waits for more than this.
+const MOST_UNSAVED_FOR_REPAIRS: usize = 16 << 20;
 /// Uniting reads the log, and commits wait behind it. So with more than this to unite, the gateway fetches no more.
 const MOST_BYTES_TO_UNITE: usize = 256 << 10;
 /// Readings that are saved at the first or second try are no older than this.
@@ -190,7 +192,14 @@ impl Log {
     }
 
     pub fn has_room_for_repairs(&self) -> bool {
-        !self.is_behind() && self.unsaved_bytes[1] <= MOST_BYTES_TO_UNITE
+        self.unsaved_bytes[0] <= MOST_UNSAVED_FOR_REPAIRS && self.unsaved_bytes[1] <= MOST_BYTES_TO_UNITE
+    }
+
+    /// Keeps the disk at work during a refill, which would otherwise wait for the next beat's commit.
+    pub fn commit_repairs(&mut self, now: Mono) {
+        if self.pending.is_empty() && self.unsaved_bytes[0] > MOST_UNSAVED_FOR_REPAIRS / 4 {
+            self.commit(now);
+        }
     }
 
     /// How long commits wait for the disk. Uniting is left out, since moving feeders away would only make more of it.
@@ -207,6 +216,20 @@ mod tests {
     use nordlicht_store::{Encoder, Row};
 
     use super::*;
+
+    #[test]
+    fn a_refill_waits_for_the_disk_long_before_live_readings_do_and_keeps_it_at_work() {
+        let rows = Vec::from_iter((0..20_000).map(|seat| Row { seat, ..Row::default() }));
+        let (mut log, block) = (Log::new(FoundLog::default()), Encoder::default().encode(0, &rows));
+        while log.has_room_for_repairs() {
+            log.append(block.clone());
+            log.commit_repairs(Mono(0));
+        }
+        assert!(!log.is_behind());
+        assert_eq!(log.writes.iter().filter(|it| matches!(it, Write::Commit(_))).count(), 1);
+        log.on_written(Mono(1), LogState { committed: log.pending[0].0, ..log.state });
+        assert!(log.has_room_for_repairs());
+    }
 
     #[test]
     fn time_spent_uniting_is_not_the_disks() {

@@ -244,6 +244,7 @@ impl Gateway {
         self.counters.blocks_fetched += saved.len() as u64;
         self.counters.readings_fetched += readings;
         self.workload.spare_steps += 1;
+        self.log.commit_repairs(now);
         self.fetcher.on_page((source, id), &[saved, left_out].concat(), next);
         if !self.fetcher.awaits(source) {
             self.files.sealing.on_fetched(now, source);
