@@ -40,6 +40,9 @@ pub struct Load {
     /// Bundle the replays among the new readings, as concentrators of release 0.5 do.
     #[arg(long, requires = "replays")]
     mixed: bool,
+    /// Put each fleet on as few feeders as it fills, and not on all that earlier fleets have filled.
+    #[arg(long)]
+    dense: bool,
     /// Print a line of JSON for each size.
     #[arg(long)]
     json: bool,
@@ -82,7 +85,8 @@ impl Load {
 
     fn offer(&self, fleet: &Fleet, devices: u32) -> Result<Outcome> {
         let flood = Flood { replays: self.replays.into(), is_mixed: self.mixed };
-        let outcome = trial::run(fleet.feeders(devices)?, (devices, flood), fleet.clock()?, self.seconds)?;
+        let outcome =
+            trial::run(fleet.feeders(devices, self.dense)?, (devices, flood), fleet.clock()?, self.seconds)?;
         let line = if self.json { serde_json::to_string(&outcome)? } else { describe(&outcome) };
         writeln!(std::io::stdout(), "{line}")?;
         Ok(outcome)

@@ -52,10 +52,12 @@ impl Fleet {
     }
 
     /// Spreads so many devices evenly over all feeders that it has ever filled, so that every gateway has its share.
-    pub fn feeders(&self, devices: u32) -> Result<Vec<Feeder>> {
+    /// A `dense` fleet has only as many feeders as it needs, and so is the same after a larger one.
+    pub fn feeders(&self, devices: u32, dense: bool) -> Result<Vec<Feeder>> {
         let nodes = self.client.nodes()?.nodes;
         let gateways = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Gateway));
-        let count = self.enrol(devices.div_ceil(SEATS).next_multiple_of(gateways.len() as u32) as FeederId)?;
+        let needed = devices.div_ceil(SEATS).next_multiple_of(gateways.len() as u32) as FeederId;
+        let count = self.enrol(needed).map(|full| if dense { needed } else { full })?;
         let placed = self.client.placement()?.feeders.into_iter().take(count.into());
         placed
             .map(|it| {
