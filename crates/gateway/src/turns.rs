@@ -130,7 +130,7 @@ impl Turns {
         }
 
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
-        let least = if gateway.has_overdue_commits() { LONGEST_SLICE } else { SLICE };
+        let least = if gateway.must_finish_first() { LONGEST_SLICE } else { SLICE };
         let slice = now.since(start).max(least);
         let has_more = defer(now, slice, |step, now| {
             let spare_steps = gateway.workload.spare_steps;
@@ -141,7 +141,7 @@ impl Turns {
             gateway.workload.account.at = end;
             (worked, end)
         });
-        self.deferred_for = if gateway.has_overdue_commits() { SLICE } else { host.now().since(now) };
+        self.deferred_for = if gateway.must_finish_first() { SLICE } else { host.now().since(now) };
         // Datagrams have come while it worked, so a rest now would be no sign that it keeps up.
         if has_more || is_queued || self.deferred_for > LONGEST_UNREAD {
             return Rest::None;

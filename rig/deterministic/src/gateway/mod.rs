@@ -58,7 +58,8 @@ struct Io {
     ran: Nanos,
     /// What the gateway's counters have cost so far.
     counted: Nanos,
-    socket: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// Each datagram with its source and its arrival.
+    socket: VecDeque<(SocketAddr, Vec<u8>, Mono)>,
     queued_frames: u64,
     messages: VecDeque<(NodeId, Message)>,
     disk: DiskThreads,
@@ -92,7 +93,7 @@ impl GatewayProcess {
     }
 
     /// What finds its queue full is lost.
-    pub fn enqueue(&mut self, Packet { from, payload, .. }: Packet) {
+    pub fn enqueue(&mut self, now: Mono, Packet { from, payload, .. }: Packet) {
         let io = &mut self.io;
         match (from, payload) {
             (End::Node(from), Payload::Message(message)) if io.messages.len() < MOST_QUEUED => {
@@ -102,7 +103,7 @@ impl GatewayProcess {
                 if io.socket.len() < MOST_QUEUED && io.queued_frames * io.weight < costs::SOCKET_FRAMES =>
             {
                 io.queued_frames += frames(&bytes).count() as u64;
-                io.socket.push_back((from.address(), bytes));
+                io.socket.push_back((from.address(), bytes, now));
             }
             _ => {}
         }
@@ -195,7 +196,10 @@ impl Host for Io {
         }
         if !batch.is_empty() {
             self.queued_frames -= taken;
-            gateway.on_datagrams(now, batch.iter().map(|(from, bytes)| (*from, bytes.as_slice())), self);
+            batch.retain(|(.., arrived)| {
+                gateway.longest_wait().is_none_or(|wait| now.since(*arrived) <= wait)
+            });
+            gateway.on_datagrams(now, batch.iter().map(|(from, bytes, _)| (*from, bytes.as_slice())), self);
             self.spend(costs::RECEIVE * taken);
             self.spend_counted(gateway);
         }
