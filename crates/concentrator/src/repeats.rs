@@ -6,35 +6,44 @@
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_wire::Reading;
+use nordlicht_wire::{Interval, Reading};
 
 /// A device that has sent nothing newer for this long may have had its clock set back, or a false date sent in its name.
 const BELIEVED_FOR: Duration = Duration::from_secs(1);
 
-/// The newest reading that has come over one link.
+/// The newest readings that have come over one link.
 #[derive(Clone, Copy, Default)]
 pub struct Newest {
-    time_ms: u64,
+    /// The newest one's sample time, in steps of the shortest interval, and a bit for each step before that has had one.
+    step: u64,
+    seen: u128,
     believed_until: Mono,
 }
 
 impl Newest {
-    /// Notes a frame, and says whether it is a reading that is no newer than the last.
+    /// Notes a frame, and says whether it is a reading that has come before. One that the link has lost is none, if its
+    /// retry comes within the 3.2 s that are remembered.
     pub fn is_repeat(&mut self, now: Mono, frame: &[u8]) -> bool {
         let Some(head) = frame.as_array().filter(|it| Reading::is_one(it)).map(Reading::head_of) else {
             return false;
         };
-        let is_repeat = head.time_ms <= self.time_ms && now < self.believed_until;
-        if !is_repeat {
-            *self = Self { time_ms: head.time_ms, believed_until: now + BELIEVED_FOR };
+        let step = head.time_ms / u64::from(Interval::Ms25.ms());
+        let shifted = |bits: u128, steps: u64| bits.unbounded_shl(steps.min(u128::BITS.into()) as u32);
+        if step > self.step || now >= self.believed_until {
+            let seen = step.checked_sub(self.step).map_or(0, |steps| shifted(self.seen, steps)) | 1;
+            *self = Self { step, seen, believed_until: now + BELIEVED_FOR };
+            return false;
         }
+        let bit = shifted(1, self.step - step);
+        let is_repeat = bit & !self.seen == 0;
+        self.seen |= bit;
         is_repeat
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Batch, Interval, Key, Kind, ReadingHead, Seat, Values};
+    use nordlicht_wire::{Batch, Key, Kind, ReadingHead, Seat, Values};
 
     use super::*;
 
@@ -52,8 +61,14 @@ mod tests {
 
     #[test]
     fn retries_and_replays_are_repeats_and_new_readings_are_not() {
-        let readings = [(0, 9000), (1, 9000), (2, 7000), (3, 7200), (200, 9200), (225, 9225), (226, 9200)];
+        let readings = [(0, 9000), (1, 9000), (2, 5000), (3, 5200), (200, 9200), (225, 9225), (226, 9200)];
         assert_eq!(repeats(readings), [false, true, true, true, false, false, true]);
+    }
+
+    #[test]
+    fn the_first_retry_of_a_reading_that_the_link_has_lost_is_no_repeat() {
+        let readings = [(0, 9000), (400, 9400), (1200, 10_200), (1201, 9200), (1202, 9200), (1203, 9000)];
+        assert_eq!(repeats(readings), [false, false, false, false, true, true]);
     }
 
     #[test]
