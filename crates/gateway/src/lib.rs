@@ -20,7 +20,7 @@ mod live;
 mod pulse;
 mod replication;
 mod saved_roster;
-mod sockets;
+pub mod sockets;
 pub mod turns;
 mod workload;
 

@@ -17,7 +17,7 @@ use crate::turns::Received;
 
 /// The last socket that is reached gets only some of its readings through, so each should have a small share. The spare
 /// socket comes after these.
-const SOCKETS: usize = 32;
+pub const SOCKETS: usize = 32;
 /// A batch of this size is still in the core's cache when its frames are opened.
 const BATCH_BYTES: usize = 128 << 10;
 /// Threads that share a batch wait for each other once in each, so they get larger ones.
@@ -98,7 +98,7 @@ impl<'a> Reader<'a> {
 }
 
 #[derive(Default)]
-struct Order {
+pub struct Order {
     reads: usize,
     /// By socket: whether it has lately been loud.
     is_loud: [bool; SOCKETS],
@@ -111,7 +111,7 @@ impl Order {
     /// The order of the next read. `arrivals` tells how many a socket has had so far, read or dropped.
     ///
     /// A flood from one source would never leave its socket empty. So loud sockets mostly come last.
-    fn next(&mut self, now: Mono, arrivals: impl FnMut(usize) -> u64) -> [usize; SOCKETS] {
+    pub fn next(&mut self, now: Mono, arrivals: impl FnMut(usize) -> u64) -> [usize; SOCKETS] {
         if now >= self.compares_at {
             self.compares_at = now + COMPARED_OVER;
             let before = std::mem::replace(&mut self.arrivals, std::array::from_fn(arrivals));

@@ -1,9 +1,10 @@
-//! A gateway's process, on one core that its threads share, with a socket that can overflow.
+//! A gateway's process, on one core that its threads share, with sockets that can overflow.
 //!
 //! Its main thread takes the same [`Turns`] as in the real driver. Each piece of work moves that thread's clock on by
 //! what it [`costs`], and what it sends leaves when true time has got there.
 
 pub mod costs;
+mod sockets;
 mod threads;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use nordlicht_gateway::{Feeders, Gateway, Replies};
 use nordlicht_store::{Archive, Block, Sealed, Store};
 use nordlicht_wire::{Kind, frames};
 use rand::Rng;
+use sockets::{Datagram, Sockets};
 use threads::DiskThreads;
 
 use crate::STEP;
@@ -58,9 +60,7 @@ struct Io {
     ran: Nanos,
     /// What the gateway's counters have cost so far.
     counted: Nanos,
-    /// Each datagram with its source and its arrival.
-    socket: VecDeque<(SocketAddr, Vec<u8>, Mono)>,
-    queued_frames: u64,
+    sockets: Sockets,
     messages: VecDeque<(NodeId, Message)>,
     disk: DiskThreads,
     out: Outbox,
@@ -87,8 +87,8 @@ impl GatewayProcess {
         let archive = Some(Archive(Arc::new(network.archive.clone())));
         let worker = Worker::new(disk, stored.sealed.clone(), reader, archive);
         let (at, disk) = (network.now * 1000, DiskThreads::new(id.index, weight, writer, stored, worker));
-        let (ran, counted, socket, queued_frames, messages, out, outputs) = Default::default();
-        let io = Io { clock, weight, at, ran, counted, socket, queued_frames, messages, disk, out, outputs };
+        let (ran, counted, sockets, messages, out, outputs) = Default::default();
+        let io = Io { clock, weight, at, ran, counted, sockets, messages, disk, out, outputs };
         Some(Self { id, gateway, turns: Turns::default(), io, rest: Rest::None })
     }
 
@@ -99,11 +99,12 @@ impl GatewayProcess {
             (End::Node(from), Payload::Message(message)) if io.messages.len() < MOST_QUEUED => {
                 io.messages.push_back((from, *message));
             }
-            (_, Payload::Datagram(bytes))
-                if io.socket.len() < MOST_QUEUED && io.queued_frames * io.weight < costs::SOCKET_FRAMES =>
-            {
-                io.queued_frames += frames(&bytes).count() as u64;
-                io.socket.push_back((from.address(), bytes, now));
+            (_, Payload::Datagram(bytes)) => {
+                io.sockets.push(
+                    Datagram { from: from.address(), bytes, arrived: now },
+                    io.weight,
+                    MOST_QUEUED,
+                );
             }
             _ => {}
         }
@@ -115,7 +116,7 @@ impl GatewayProcess {
         let has_news = !(io.messages.is_empty() && io.disk.done.is_empty());
         let mut wakes = match self.rest {
             Rest::None => io.at,
-            Rest::Wait(_) if !io.socket.is_empty() => io.at,
+            Rest::Wait(_) if !io.sockets.is_empty() => io.at,
             _ if has_news => io.at,
             Rest::Nap(span) | Rest::Wait(span) => io.at + span.as_nanos() as u64,
         };
@@ -189,22 +190,15 @@ impl Host for Io {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        let (mut batch, mut taken) = (Vec::new(), 0);
-        while let Some(datagram) = self.socket.pop_front_if(|_| taken * self.weight < costs::BATCH_FRAMES) {
-            taken += frames(&datagram.1).count() as u64;
-            batch.push(datagram);
-        }
+        let (mut batch, taken) = self.sockets.read(now, self.weight);
         if !batch.is_empty() {
-            self.queued_frames -= taken;
-            batch.retain(|(.., arrived)| {
-                gateway.longest_wait().is_none_or(|wait| now.since(*arrived) <= wait)
-            });
-            gateway.on_datagrams(now, batch.iter().map(|(from, bytes, _)| (*from, bytes.as_slice())), self);
+            batch.retain(|it| gateway.longest_wait().is_none_or(|wait| now.since(it.arrived) <= wait));
+            gateway.on_datagrams(now, batch.iter().map(|it| (it.from, it.bytes.as_slice())), self);
             self.spend(costs::RECEIVE * taken);
             self.spend_counted(gateway);
         }
         let fill = (taken * self.weight.max(1)) as f64 / costs::SOCKET_FRAMES as f64;
-        Received { fill, is_full: !self.socket.is_empty() }
+        Received { fill, is_full: !self.sockets.is_empty() }
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {

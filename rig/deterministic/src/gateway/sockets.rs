@@ -1,0 +1,67 @@
+//! A gateway's sockets, among which the sources are divided, read in the driver's order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use nordlicht_core::Mono;
+use nordlicht_gateway::sockets::{Order, SOCKETS};
+use nordlicht_wire::frames;
+
+use super::costs;
+
+pub struct Datagram {
+    pub from: SocketAddr,
+    pub bytes: Vec<u8>,
+    pub arrived: Mono,
+}
+
+#[derive(Default)]
+struct Socket {
+    queue: VecDeque<(Datagram, u64)>,
+    /// The frames that the queue stands for.
+    frames: u64,
+    arrivals: u64,
+}
+
+#[derive(Default)]
+pub struct Sockets {
+    all: [Socket; SOCKETS],
+    /// Each source has the socket after that of the last new source.
+    sources: BTreeMap<SocketAddr, usize>,
+    order: Order,
+}
+
+impl Sockets {
+    pub fn is_empty(&self) -> bool {
+        self.all.iter().all(|socket| socket.queue.is_empty())
+    }
+
+    /// Each frame stands for `weight` of them. What finds its socket full is lost.
+    pub fn push(&mut self, datagram: Datagram, weight: u64, most_datagrams: usize) {
+        let next = self.sources.len() % SOCKETS;
+        let socket = &mut self.all[*self.sources.entry(datagram.from).or_insert(next)];
+        socket.arrivals += 1;
+        if socket.queue.len() < most_datagrams
+            && socket.frames * weight < costs::SOCKET_FRAMES / SOCKETS as u64
+        {
+            let count = frames(&datagram.bytes).count() as u64;
+            socket.frames += count;
+            socket.queue.push_back((datagram, count));
+        }
+    }
+
+    /// One batch, and its frames.
+    pub fn read(&mut self, now: Mono, weight: u64) -> (Vec<Datagram>, u64) {
+        let (mut batch, mut taken) = (Vec::new(), 0);
+        for part in self.order.next(now, |part| self.all[part].arrivals) {
+            let socket = &mut self.all[part];
+            while let Some((datagram, count)) =
+                socket.queue.pop_front_if(|_| taken * weight < costs::BATCH_FRAMES)
+            {
+                (socket.frames, taken) = (socket.frames - count, taken + count);
+                batch.push(datagram);
+            }
+        }
+        (batch, taken)
+    }
+}
