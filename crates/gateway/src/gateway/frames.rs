@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use nordlicht_core::loads::Tenure;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_runtime::prefetch_all;
-use nordlicht_wire::{Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
+use nordlicht_wire::{Join, Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
 use crate::intake::pool;
@@ -55,7 +55,7 @@ impl Gateway {
                         runs.extend(Kind::Batch.seat(frame).map(run));
                         frame.len()
                     }
-                    Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
+                    Ok((Kind::Join, _)) => self.on_joins(from, rest, replies),
                     Ok((Kind::Headroom, frame)) => self.on_headroom(frame),
                     Ok((_, frame)) => self.malformed(frame),
                     Err(_) => self.malformed(rest),
@@ -191,8 +191,16 @@ impl Gateway {
         self.live.send_power(time.window(), due, out);
     }
 
-    fn on_join(&mut self, from: SocketAddr, frame: &[u8], replies: &mut impl Replies) -> usize {
-        let Some(seat) = Kind::Join.seat(frame) else { return self.malformed(frame) };
+    /// Takes the join at the start of a bundle, or sheds all of its feeder that follow at a glance. Returns their length.
+    fn on_joins(&mut self, from: SocketAddr, bundle: &[u8], replies: &mut impl Replies) -> usize {
+        let joins = bundle.as_chunks::<{ Join::LEN }>().0;
+        let Some((frame, seat)) = joins.first().and_then(|it| Some((&it[..], Kind::Join.seat(it)?))) else {
+            return self.malformed(bundle);
+        };
+        let is_alike = |it: &&[u8; Join::LEN]| {
+            it[0] & 0xF0 == Kind::Join as u8
+                && Kind::Join.seat(*it).is_some_and(|it| it.feeder == seat.feeder)
+        };
         match self.feeders.taking(seat.feeder) {
             Some(owned) if owned.table_revision.is_none() => self.counters.shed_not_ready += 1,
             Some(owned) => {
@@ -201,7 +209,12 @@ impl Gateway {
                     self.route(from, seat, Servers::of(frame), &key, replies);
                 }
             }
-            _ => self.on_stray(from, Kind::Join, frame, seat, replies),
+            None if self.seating.strays.has_enough_joins(seat.feeder, !self.workload.has_caught_up()) => {
+                let count = joins.iter().take_while(is_alike).count();
+                self.counters.shed_strays += count as u64;
+                return count * Join::LEN;
+            }
+            None => self.on_stray(from, Kind::Join, frame, seat, replies),
         }
         frame.len()
     }

@@ -10,6 +10,9 @@ use crate::intake::admission::shed;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
 const MOST_IN_A_TICK: u32 = 25_000;
+/// Strays of one feeder that are opened in a tick even in a hurry. A few joins are enough to tell the coordinators that an
+/// owner can't be reached.
+const LEAST_IN_A_TICK: u32 = 16;
 
 #[derive(Default)]
 pub struct Strays {
@@ -34,6 +37,12 @@ impl Strays {
         std::mem::take(&mut self.joins).into_iter().map(move |(feeder, seats)| (feeder, count(seats)))
     }
 
+    /// Whether it would shed every further join of the feeder in this tick.
+    pub fn has_enough_joins(&self, feeder: FeederId, hurried: bool) -> bool {
+        self.opened_in_all >= MOST_IN_A_TICK
+            || hurried && self.opened.get(usize::from(feeder)).is_some_and(|it| *it >= LEAST_IN_A_TICK)
+    }
+
     /// The key with which to answer, if the frame is genuine and its feeder has not had its share.
     pub fn admit(
         &mut self,
@@ -52,9 +61,8 @@ impl Strays {
             self.opened.resize(index + 1, 0);
         }
         let opened = &mut self.opened[index];
-        // A tick is a quarter of a window, so this answers every device once a window. A few joins are enough
-        // to tell the coordinators that an owner can't be reached.
-        let share = if hurried && kind == Kind::Join { 16 } else { 16 + table.seats() / 4 };
+        // A tick is a quarter of a window, so this answers every device once a window.
+        let share = LEAST_IN_A_TICK + if hurried && kind == Kind::Join { 0 } else { table.seats() / 4 };
         if self.opened_in_all >= MOST_IN_A_TICK || *opened >= share || self.answered == Some((seat, frame[0]))
         {
             return shed(&mut counters.shed_strays);
@@ -86,6 +94,22 @@ mod tests {
     use nordlicht_wire::{Servers, Window};
 
     use super::*;
+
+    #[test]
+    fn it_has_enough_joins_exactly_when_it_would_shed_the_next() {
+        let master = MasterKeys::from(nordlicht_wire::MasterKey([7; 32]));
+        let table = SeatTable::default().changed(Ids::Consecutive { first: 0, count: 40 }, &[], Window(0));
+        let mut strays = Strays::default();
+        for index in 0..40 {
+            let (seat, has_enough) = (Seat { feeder: 0, index }, strays.has_enough_joins(0, true));
+            let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }
+                .seal(&master.current.device_key(index));
+            let key =
+                strays.admit((Kind::Join, &frame), seat, &table, &master, true, &mut Counters::default());
+            assert_eq!([has_enough, key.is_none()], [index >= LEAST_IN_A_TICK; 2]);
+        }
+        assert!(!strays.has_enough_joins(0, false) && !strays.has_enough_joins(1, true));
+    }
 
     #[test]
     fn only_enrolled_devices_speak_against_their_owner() {
