@@ -1,9 +1,9 @@
 //! How a gateway reads its sockets, among which the kernel divides the sources.
 //!
-//! A socket is read only when those before it are empty. If more arrives than the gateway can take, the first sockets
-//! thus stay fresh, and the kernel drops what comes for the last. Read in turn, all would stay full, and every reading
-//! would be late by the time it was read. The last socket that is reached is full all the same, so a swamped gateway drops
-//! what has waited there.
+//! While it keeps up, it reads them in turn. If more arrives than it can take, all would then stay full, and every reading
+//! would be late by the time it was read. So a swamped gateway reads a socket only when those before it are empty. The
+//! first ones stay fresh, and the kernel drops what comes for the last. The one between is full all the same, so the
+//! gateway drops what has waited there.
 //!
 //! What concentrators have marked as repeats comes to a spare socket, which is read only in place of a rest.
 
@@ -73,12 +73,15 @@ impl<'a> Reader<'a> {
         longest_wait: Option<Duration>,
     ) -> (&RecvBatch, Received) {
         let Self { socket, taken, queued_bytes, batch, .. } = self;
-        let order = self.order.next(now, |part| taken[part].arrivals as u64 + socket.kernel_drops_of(part));
+        let order = self.order.next(now, longest_wait.is_some(), |part| {
+            taken[part].arrivals as u64 + socket.kernel_drops_of(part)
+        });
         let fullest =
             |bytes: &[usize; SOCKETS]| bytes.iter().copied().fold(0, usize::max) as f64 / self.room as f64;
         let (before, most_bytes) =
             (fullest(queued_bytes), if is_shared { SHARED_BATCH_BYTES } else { BATCH_BYTES });
         socket.recv_in_order(&order, (batch, most_bytes), |part, more| {
+            self.order.on_read(part);
             taken[part] += more;
             queued_bytes[part] += more.bytes;
         });
@@ -100,6 +103,8 @@ impl<'a> Reader<'a> {
 #[derive(Default)]
 pub struct Order {
     reads: usize,
+    /// The socket after the one that was read last.
+    next_in_turn: usize,
     /// By socket: whether it has lately been loud.
     is_loud: [bool; SOCKETS],
     /// By socket: the arrivals that had been read or dropped at the last comparison.
@@ -111,7 +116,12 @@ impl Order {
     /// The order of the next read. `arrivals` tells how many a socket has had so far, read or dropped.
     ///
     /// A flood from one source would never leave its socket empty. So loud sockets mostly come last.
-    pub fn next(&mut self, now: Mono, arrivals: impl FnMut(usize) -> u64) -> [usize; SOCKETS] {
+    pub fn next(
+        &mut self,
+        now: Mono,
+        is_swamped: bool,
+        arrivals: impl FnMut(usize) -> u64,
+    ) -> [usize; SOCKETS] {
         if now >= self.compares_at {
             self.compares_at = now + COMPARED_OVER;
             let before = std::mem::replace(&mut self.arrivals, std::array::from_fn(arrivals));
@@ -120,10 +130,17 @@ impl Order {
             self.is_loud = new.map(|count| count * LOUD_FROM_ONE_IN > all);
         }
         self.reads += 1;
+        if !is_swamped {
+            return std::array::from_fn(|place| (self.next_in_turn + place) % SOCKETS);
+        }
         let first = (now.0 / TURN.as_micros() as u64) as usize;
         let mut order = std::array::from_fn(|place| (first + place) % SOCKETS);
         order.sort_by_key(|&socket| self.is_loud[socket] != self.reads.is_multiple_of(READS_FOR_A_LOUD_ONE));
         order
+    }
+
+    pub fn on_read(&mut self, socket: usize) {
+        self.next_in_turn = socket + 1;
     }
 }
 
@@ -147,7 +164,7 @@ mod tests {
                 held[socket] += taken;
             }
             let mut left = CAPACITY;
-            for socket in order.next(Mono(ms * 1000), |socket| per_ms[socket] * ms) {
+            for socket in order.next(Mono(ms * 1000), true, |socket| per_ms[socket] * ms) {
                 while let Some((at_ms, count)) = queues[socket].front_mut().filter(|_| left > 0) {
                     let read = left.min(*count);
                     (*count, held[socket], left) = (*count - read, held[socket] - read, left - read);
@@ -163,6 +180,14 @@ mod tests {
     fn at_seven_times_the_capacity_most_of_it_goes_to_fresh_readings_and_every_socket_has_its_share() {
         let fresh = fresh([7 * CAPACITY / SOCKETS as u64; SOCKETS]);
         assert!(fresh.iter().all(|it| *it > CAPACITY * 3 / 4 / SOCKETS as u64), "{fresh:?}");
+    }
+
+    #[test]
+    fn a_gateway_that_keeps_up_goes_on_after_the_socket_that_it_read_last() {
+        let mut order = Order::default();
+        order.on_read(SOCKETS - 2);
+        assert_eq!(order.next(Mono(0), false, |_| 0)[..3], [SOCKETS - 1, 0, 1]);
+        assert_eq!(order.next(Mono(0), true, |_| 0)[..3], [0, 1, 2]);
     }
 
     #[test]

@@ -190,7 +190,7 @@ impl Host for Io {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        let (mut batch, taken) = self.sockets.read(now, self.weight);
+        let (mut batch, taken) = self.sockets.read(now, gateway.longest_wait().is_some(), self.weight);
         if !batch.is_empty() {
             batch.retain(|it| gateway.longest_wait().is_none_or(|wait| now.since(it.arrived) <= wait));
             gateway.on_datagrams(now, batch.iter().map(|it| (it.from, it.bytes.as_slice())), self);

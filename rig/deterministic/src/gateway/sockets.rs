@@ -38,12 +38,12 @@ impl Sockets {
 
     /// Each frame stands for `weight` of them. What finds its socket full is lost.
     pub fn push(&mut self, datagram: Datagram, weight: u64, most_datagrams: usize) {
+        // A source stands for many, which would use all sockets.
+        let room = costs::SOCKET_FRAMES / self.sources.len().clamp(1, SOCKETS) as u64;
         let next = self.sources.len() % SOCKETS;
         let socket = &mut self.all[*self.sources.entry(datagram.from).or_insert(next)];
         socket.arrivals += 1;
-        if socket.queue.len() < most_datagrams
-            && socket.frames * weight < costs::SOCKET_FRAMES / SOCKETS as u64
-        {
+        if socket.queue.len() < most_datagrams && socket.frames * weight < room {
             let count = frames(&datagram.bytes).count() as u64;
             socket.frames += count;
             socket.queue.push_back((datagram, count));
@@ -51,15 +51,16 @@ impl Sockets {
     }
 
     /// One batch, and its frames.
-    pub fn read(&mut self, now: Mono, weight: u64) -> (Vec<Datagram>, u64) {
+    pub fn read(&mut self, now: Mono, is_swamped: bool, weight: u64) -> (Vec<Datagram>, u64) {
         let (mut batch, mut taken) = (Vec::new(), 0);
-        for part in self.order.next(now, |part| self.all[part].arrivals) {
+        for part in self.order.next(now, is_swamped, |part| self.all[part].arrivals) {
             let socket = &mut self.all[part];
             while let Some((datagram, count)) =
                 socket.queue.pop_front_if(|_| taken * weight < costs::BATCH_FRAMES)
             {
                 (socket.frames, taken) = (socket.frames - count, taken + count);
                 batch.push(datagram);
+                self.order.on_read(part);
             }
         }
         (batch, taken)
