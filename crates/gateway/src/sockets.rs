@@ -1,7 +1,7 @@
 //! How a gateway reads its sockets, among which the kernel divides the sources.
 //!
 //! While it keeps up, it reads them in turn. If more arrives than it can take, all would then stay full, and every reading
-//! would be late by the time it was read. So a swamped gateway reads a socket only when those before it are empty. The
+//! would be late by the time it was read. So a flooded gateway reads a socket only when those before it are empty. The
 //! first ones stay fresh, and the kernel drops what comes for the last. The one between is full all the same, so the
 //! gateway drops what has waited there.
 //!
@@ -74,7 +74,7 @@ impl<'a> Reader<'a> {
     ) -> (&RecvBatch, Received) {
         let Self { socket, taken, queued_bytes, batch, .. } = self;
         let order = self.order.next(now, longest_wait.is_some(), |part| {
-            taken[part].arrivals as u64 + socket.kernel_drops_of(part)
+            [taken[part].arrivals as u64, socket.kernel_drops_of(part)]
         });
         let fullest =
             |bytes: &[usize; SOCKETS]| bytes.iter().copied().fold(0, usize::max) as f64 / self.room as f64;
@@ -86,7 +86,9 @@ impl<'a> Reader<'a> {
             queued_bytes[part] += more.bytes;
         });
         self.dropped += longest_wait.map_or(0, |wait| batch.drop_older_than(wait)) as u64;
-        let received = Received { fill: fullest(queued_bytes) - before, is_full: batch.is_full() };
+        let has_overflowed = self.order.has_overflowed();
+        let received =
+            Received { fill: fullest(queued_bytes) - before, is_full: batch.is_full(), has_overflowed };
         if !received.is_full {
             queued_bytes.fill(0);
         }
@@ -109,34 +111,44 @@ pub struct Order {
     is_loud: [bool; SOCKETS],
     /// By socket: the arrivals that had been read or dropped at the last comparison.
     arrivals: [u64; SOCKETS],
+    /// Those of all that had been dropped, and whether that was more than at the comparison before.
+    dropped: u64,
+    has_overflowed: bool,
     compares_at: Mono,
 }
 
 impl Order {
-    /// The order of the next read. `arrivals` tells how many a socket has had so far, read or dropped.
+    /// The order of the next read. `arrivals` tells how many of a socket's have been read so far, and dropped.
     ///
     /// A flood from one source would never leave its socket empty. So loud sockets mostly come last.
     pub fn next(
         &mut self,
         now: Mono,
-        is_swamped: bool,
-        arrivals: impl FnMut(usize) -> u64,
+        is_flooded: bool,
+        arrivals: impl FnMut(usize) -> [u64; 2],
     ) -> [usize; SOCKETS] {
         if now >= self.compares_at {
             self.compares_at = now + COMPARED_OVER;
-            let before = std::mem::replace(&mut self.arrivals, std::array::from_fn(arrivals));
+            let counts: [_; SOCKETS] = std::array::from_fn(arrivals);
+            let dropped = counts.iter().map(|[_, dropped]| dropped).sum();
+            self.has_overflowed = std::mem::replace(&mut self.dropped, dropped) < dropped;
+            let before = std::mem::replace(&mut self.arrivals, counts.map(|[read, dropped]| read + dropped));
             let new: [u64; SOCKETS] = std::array::from_fn(|it| self.arrivals[it].saturating_sub(before[it]));
             let all: u64 = new.iter().sum();
             self.is_loud = new.map(|count| count * LOUD_FROM_ONE_IN > all);
         }
         self.reads += 1;
-        if !is_swamped {
+        if !is_flooded {
             return std::array::from_fn(|place| (self.next_in_turn + place) % SOCKETS);
         }
         let first = (now.0 / TURN.as_micros() as u64) as usize;
         let mut order = std::array::from_fn(|place| (first + place) % SOCKETS);
         order.sort_by_key(|&socket| self.is_loud[socket] != self.reads.is_multiple_of(READS_FOR_A_LOUD_ONE));
         order
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
     }
 
     pub fn on_read(&mut self, socket: usize) {
@@ -164,7 +176,7 @@ mod tests {
                 held[socket] += taken;
             }
             let mut left = CAPACITY;
-            for socket in order.next(Mono(ms * 1000), true, |socket| per_ms[socket] * ms) {
+            for socket in order.next(Mono(ms * 1000), true, |socket| [per_ms[socket] * ms, 0]) {
                 while let Some((at_ms, count)) = queues[socket].front_mut().filter(|_| left > 0) {
                     let read = left.min(*count);
                     (*count, held[socket], left) = (*count - read, held[socket] - read, left - read);
@@ -186,8 +198,8 @@ mod tests {
     fn a_gateway_that_keeps_up_goes_on_after_the_socket_that_it_read_last() {
         let mut order = Order::default();
         order.on_read(SOCKETS - 2);
-        assert_eq!(order.next(Mono(0), false, |_| 0)[..3], [SOCKETS - 1, 0, 1]);
-        assert_eq!(order.next(Mono(0), true, |_| 0)[..3], [0, 1, 2]);
+        assert_eq!(order.next(Mono(0), false, |_| [0; 2])[..3], [SOCKETS - 1, 0, 1]);
+        assert_eq!(order.next(Mono(0), true, |_| [0; 2])[..3], [0, 1, 2]);
     }
 
     #[test]

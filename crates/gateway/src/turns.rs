@@ -45,6 +45,8 @@ pub struct Received {
     pub fill: f64,
     /// More may wait.
     pub is_full: bool,
+    /// The kernel has just dropped datagrams for want of room.
+    pub has_overflowed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -113,12 +115,13 @@ impl Turns {
         let mut now = start;
         let is_queued = now >= self.reads_at
             && loop {
-                let Received { fill, is_full } = host.receive(gateway, now);
+                let Received { fill, is_full, has_overflowed } = host.receive(gateway, now);
                 (now, self.arrived) = (host.now(), self.arrived + fill);
                 self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
                 let account = &mut gateway.workload.account;
                 (account.at, account.queued_for) = (now, now.since(self.queued_since.unwrap_or(now)));
                 account.emptied_at = if is_full { account.emptied_at } else { now };
+                gateway.workload.on_received(has_overflowed);
                 if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
                     break is_full;
                 }
@@ -233,7 +236,7 @@ mod tests {
 
         fn receive(&mut self, _: &mut Gateway, _: Mono) -> Received {
             self.received_us += 1000;
-            Received { fill: 1.0, is_full: true }
+            Received { fill: 1.0, is_full: true, has_overflowed: true }
         }
 
         fn tick(&mut self, _: &mut Gateway, _: Mono) {

@@ -46,6 +46,7 @@ pub struct Workload {
     load: f64,
     running: f64,
     gaps_until: Mono,
+    is_flooded: bool,
     /// Counts the steps of work that could have waited, so that their time is kept out of the load.
     pub spare_steps: u64,
 }
@@ -87,6 +88,15 @@ impl Workload {
     /// Whether gaps in the readings that come now may be the gateway's own fault.
     pub fn has_caused_gaps(&self) -> bool {
         self.account.at < self.gaps_until
+    }
+
+    pub fn on_received(&mut self, has_overflowed: bool) {
+        self.is_flooded = self.is_swamped() && (self.is_flooded || has_overflowed);
+    }
+
+    /// Whether its sockets have overflowed since it was swamped. Until then it may yet catch up without any loss.
+    pub fn is_flooded(&self) -> bool {
+        self.is_flooded
     }
 
     pub fn busy(&self) -> f32 {

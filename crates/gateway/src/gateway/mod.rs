@@ -310,15 +310,15 @@ impl Gateway {
         true
     }
 
-    /// While it is swamped, its host drops the datagrams that have waited for longer. That costs little, and what comes
+    /// While it is flooded, its host drops the datagrams that have waited for longer. That costs little, and what comes
     /// behind them can still be acked on time.
     pub fn longest_wait(&self) -> Option<Duration> {
-        self.workload.is_swamped().then_some(Duration::from_millis(100))
+        self.workload.is_flooded().then_some(Duration::from_millis(100))
     }
 
     /// Whether what it has taken comes before any more: it can't take all anyway, or a full commit has waited for two beats.
     pub(crate) fn must_finish_first(&mut self) -> bool {
-        if self.workload.is_swamped() {
+        if self.workload.is_flooded() {
             return true;
         }
         let oldest = self.rhythm.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));

@@ -198,7 +198,7 @@ impl Host for Io {
             self.spend_counted(gateway);
         }
         let fill = (taken * self.weight.max(1)) as f64 / costs::SOCKET_FRAMES as f64;
-        Received { fill, is_full: !self.sockets.is_empty() }
+        Received { fill, is_full: !self.sockets.is_empty(), has_overflowed: self.sockets.has_overflowed() }
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {

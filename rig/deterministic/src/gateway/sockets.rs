@@ -20,7 +20,8 @@ struct Socket {
     queue: VecDeque<(Datagram, u64)>,
     /// The frames that the queue stands for.
     frames: u64,
-    arrivals: u64,
+    /// Those that were queued, and dropped.
+    arrivals: [u64; 2],
 }
 
 #[derive(Default)]
@@ -42,18 +43,24 @@ impl Sockets {
         let room = costs::SOCKET_FRAMES / self.sources.len().clamp(1, SOCKETS) as u64;
         let next = self.sources.len() % SOCKETS;
         let socket = &mut self.all[*self.sources.entry(datagram.from).or_insert(next)];
-        socket.arrivals += 1;
         if socket.queue.len() < most_datagrams && socket.frames * weight < room {
             let count = frames(&datagram.bytes).count() as u64;
             socket.frames += count;
+            socket.arrivals[0] += 1;
             socket.queue.push_back((datagram, count));
+        } else {
+            socket.arrivals[1] += 1;
         }
     }
 
+    pub fn has_overflowed(&self) -> bool {
+        self.order.has_overflowed()
+    }
+
     /// One batch, and its frames.
-    pub fn read(&mut self, now: Mono, is_swamped: bool, weight: u64) -> (Vec<Datagram>, u64) {
+    pub fn read(&mut self, now: Mono, is_flooded: bool, weight: u64) -> (Vec<Datagram>, u64) {
         let (mut batch, mut taken) = (Vec::new(), 0);
-        for part in self.order.next(now, is_swamped, |part| self.all[part].arrivals) {
+        for part in self.order.next(now, is_flooded, |part| self.all[part].arrivals) {
             let socket = &mut self.all[part];
             while let Some((datagram, count)) =
                 socket.queue.pop_front_if(|_| taken * weight < costs::BATCH_FRAMES)
