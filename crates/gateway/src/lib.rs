@@ -20,7 +20,7 @@ mod live;
 mod pulse;
 mod replication;
 mod saved_roster;
-pub mod sockets;
+mod sockets;
 pub mod turns;
 mod workload;
 

@@ -17,7 +17,7 @@ use crate::turns::Received;
 
 /// The last socket that is reached gets only some of its readings through, so each should have a small share. The spare
 /// socket comes after these.
-pub const SOCKETS: usize = 32;
+const SOCKETS: usize = 32;
 /// A batch of this size is still in the core's cache when its frames are opened.
 const BATCH_BYTES: usize = 128 << 10;
 /// Threads that share a batch wait for each other once in each, so they get larger ones.
@@ -86,7 +86,7 @@ impl<'a> Reader<'a> {
             queued_bytes[part] += more.bytes;
         });
         self.dropped += longest_wait.map_or(0, |wait| batch.drop_older_than(wait)) as u64;
-        let has_overflowed = self.order.has_overflowed();
+        let has_overflowed = self.order.has_overflowed;
         let received =
             Received { fill: fullest(queued_bytes) - before, is_full: batch.is_full(), has_overflowed };
         if !received.is_full {
@@ -103,7 +103,7 @@ impl<'a> Reader<'a> {
 }
 
 #[derive(Default)]
-pub struct Order {
+struct Order {
     reads: usize,
     /// The socket after the one that was read last.
     next_in_turn: usize,
@@ -121,7 +121,7 @@ impl Order {
     /// The order of the next read. `arrivals` tells how many of a socket's have been read so far, and dropped.
     ///
     /// A flood from one source would never leave its socket empty. So loud sockets mostly come last.
-    pub fn next(
+    fn next(
         &mut self,
         now: Mono,
         is_flooded: bool,
@@ -147,11 +147,7 @@ impl Order {
         order
     }
 
-    pub fn has_overflowed(&self) -> bool {
-        self.has_overflowed
-    }
-
-    pub fn on_read(&mut self, socket: usize) {
+    fn on_read(&mut self, socket: usize) {
         self.next_in_turn = socket + 1;
     }
 }

@@ -151,4 +151,16 @@ mod tests {
         });
         assert_eq!(blamed, [false, true, false]);
     }
+
+    #[test]
+    fn it_is_flooded_from_an_overflow_while_swamped_until_it_has_caught_up() {
+        let mut workload = Workload::default();
+        let steps = [(100, true), (600, false), (700, true), (800, false), (0, false), (600, false)];
+        let flooded = steps.map(|(queued_ms, has_overflowed)| {
+            workload.account.queued_for = Duration::from_millis(queued_ms);
+            workload.on_received(has_overflowed);
+            workload.is_flooded()
+        });
+        assert_eq!(flooded, [false, false, true, true, false, false]);
+    }
 }

@@ -176,7 +176,7 @@ impl Server {
         let (now, out) = (self.now(network.now), &mut self.out);
         let Some(machine) = &mut self.machine else { return };
         if let Machine::Gateway(process) = machine {
-            return process.enqueue(now, packet);
+            return process.enqueue(packet);
         }
         if self.paused {
             self.inbox.extend((self.inbox.len() < MOST_QUEUED).then_some(packet));

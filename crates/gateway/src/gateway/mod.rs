@@ -312,7 +312,7 @@ impl Gateway {
 
     /// While it is flooded, its host drops the datagrams that have waited for longer. That costs little, and what comes
     /// behind them can still be acked on time.
-    pub fn longest_wait(&self) -> Option<Duration> {
+    pub(crate) fn longest_wait(&self) -> Option<Duration> {
         self.workload.is_flooded().then_some(Duration::from_millis(100))
     }
 

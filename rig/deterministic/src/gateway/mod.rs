@@ -1,10 +1,9 @@
-//! A gateway's process, on one core that its threads share, with sockets that can overflow.
+//! A gateway's process, on one core that its threads share, with a socket that can overflow.
 //!
 //! Its main thread takes the same [`Turns`] as in the real driver. Each piece of work moves that thread's clock on by
 //! what it [`costs`], and what it sends leaves when true time has got there.
 
 pub mod costs;
-mod sockets;
 mod threads;
 
 use std::collections::VecDeque;
@@ -24,7 +23,6 @@ use nordlicht_gateway::{Feeders, Gateway, Replies};
 use nordlicht_store::{Archive, Block, Sealed, Store};
 use nordlicht_wire::{Kind, frames};
 use rand::Rng;
-use sockets::{Datagram, Sockets};
 use threads::DiskThreads;
 
 use crate::STEP;
@@ -60,7 +58,9 @@ struct Io {
     ran: Nanos,
     /// What the gateway's counters have cost so far.
     counted: Nanos,
-    sockets: Sockets,
+    socket: VecDeque<(SocketAddr, Vec<u8>)>,
+    queued_frames: u64,
+    has_overflowed: bool,
     messages: VecDeque<(NodeId, Message)>,
     disk: DiskThreads,
     out: Outbox,
@@ -87,25 +87,39 @@ impl GatewayProcess {
         let archive = Some(Archive(Arc::new(network.archive.clone())));
         let worker = Worker::new(disk, stored.sealed.clone(), reader, archive);
         let (at, disk) = (network.now * 1000, DiskThreads::new(id.index, weight, writer, stored, worker));
-        let (ran, counted, sockets, messages, out, outputs) = Default::default();
-        let io = Io { clock, weight, at, ran, counted, sockets, messages, disk, out, outputs };
+        let (ran, counted, socket, queued_frames, messages, out, outputs) = Default::default();
+        let has_overflowed = false;
+        let io = Io {
+            clock,
+            weight,
+            at,
+            ran,
+            counted,
+            socket,
+            queued_frames,
+            has_overflowed,
+            messages,
+            disk,
+            out,
+            outputs,
+        };
         Some(Self { id, gateway, turns: Turns::default(), io, rest: Rest::None })
     }
 
     /// What finds its queue full is lost.
-    pub fn enqueue(&mut self, now: Mono, Packet { from, payload, .. }: Packet) {
+    pub fn enqueue(&mut self, Packet { from, payload, .. }: Packet) {
         let io = &mut self.io;
         match (from, payload) {
             (End::Node(from), Payload::Message(message)) if io.messages.len() < MOST_QUEUED => {
                 io.messages.push_back((from, *message));
             }
-            (_, Payload::Datagram(bytes)) => {
-                io.sockets.push(
-                    Datagram { from: from.address(), bytes, arrived: now },
-                    io.weight,
-                    MOST_QUEUED,
-                );
+            (_, Payload::Datagram(bytes))
+                if io.socket.len() < MOST_QUEUED && io.queued_frames * io.weight < costs::SOCKET_FRAMES =>
+            {
+                io.queued_frames += frames(&bytes).count() as u64;
+                io.socket.push_back((from.address(), bytes));
             }
+            (_, Payload::Datagram(_)) => io.has_overflowed = true,
             _ => {}
         }
     }
@@ -116,7 +130,7 @@ impl GatewayProcess {
         let has_news = !(io.messages.is_empty() && io.disk.done.is_empty());
         let mut wakes = match self.rest {
             Rest::None => io.at,
-            Rest::Wait(_) if !io.sockets.is_empty() => io.at,
+            Rest::Wait(_) if !io.socket.is_empty() => io.at,
             _ if has_news => io.at,
             Rest::Nap(span) | Rest::Wait(span) => io.at + span.as_nanos() as u64,
         };
@@ -190,15 +204,23 @@ impl Host for Io {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        let (mut batch, taken) = self.sockets.read(now, gateway.longest_wait().is_some(), self.weight);
+        let (mut batch, mut taken) = (Vec::new(), 0);
+        while let Some(datagram) = self.socket.pop_front_if(|_| taken * self.weight < costs::BATCH_FRAMES) {
+            taken += frames(&datagram.1).count() as u64;
+            batch.push(datagram);
+        }
         if !batch.is_empty() {
-            batch.retain(|it| gateway.longest_wait().is_none_or(|wait| now.since(it.arrived) <= wait));
-            gateway.on_datagrams(now, batch.iter().map(|it| (it.from, it.bytes.as_slice())), self);
+            self.queued_frames -= taken;
+            gateway.on_datagrams(now, batch.iter().map(|(from, bytes)| (*from, bytes.as_slice())), self);
             self.spend(costs::RECEIVE * taken);
             self.spend_counted(gateway);
         }
         let fill = (taken * self.weight.max(1)) as f64 / costs::SOCKET_FRAMES as f64;
-        Received { fill, is_full: !self.sockets.is_empty(), has_overflowed: self.sockets.has_overflowed() }
+        Received {
+            fill,
+            is_full: !self.socket.is_empty(),
+            has_overflowed: std::mem::take(&mut self.has_overflowed),
+        }
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
