@@ -1,0 +1,55 @@
+# Sockets in order
+
+## The problem
+
+A gateway read eight sockets in turn. Offered more new readings than it could take, it kept all eight buffers full, so every reading waited for over 1 s. With a capacity of 3.9 million a second, a3ccbe98 acked 2.0 million on time when offered 5,
+and at most 0.25 million when offered 10 or 22.5.
+
+**The roofline** is the capacity: the kernel drops the rest at no cost to the thread. To reach it, the thread must read only what it can ack on time, and for whole feeders, since much of a commit's cost is for each feeder.
+
+## What was tried
+
+A prototype read a socket only when those before it were empty, and acked 81 and 105% of the capacity on time. Its last sockets got nothing, for good.
+
+Each row is one run of `nordlicht load`, with three gateways on one core of an EPYC (Zen 4) that was busy with builds. The same calm fleet took 42 to 74% of the core from one run to the next, so each row has the capacity that was measured just before it.
+Figures are million readings a second, of 20 million offered.
+
+| Design | Capacity | Acked | Within 1 s | p99, s |
+|---|---|---|---|---|
+| 8 sockets in order, which turns every 10 s | 3.6 | 3.2 | 2.0 | 10.2 |
+| 32 sockets, every 4 s. A swamped gateway drops what has waited for 100 ms, and thin commits no longer wait | 4.0 | 4.0 | 2.7 | 1.8 |
+| **Kept:** also, it finishes commits and acks before it reads more | 3.1 | 3.1 | 2.8 | 1.2 |
+| The same, dropping after 200 ms. The generator was late | 3.3 | 2.8 | 2.5 | 1.3 |
+| The same, with acks that may wait for the next commit | 2.8 | 2.8 | 2.4 | 1.5 |
+| The same, with an order that never turns | 3.7 | 3.7 | 3.6 | 1.1 |
+| The kept design again, on a busier machine, with the capacity measured a minute earlier | 3.3 | 2.5 | 2.2 | 1.5 |
+
+So the aim of 90% was met in one run of two, and **is not shown**. No run was long enough for all 32 sockets to have been first; only a test of the order shows that none starves.
+All rows are from before the last change below, which was not timed on real processes.
+
+- **The last socket that is reached stays full.** With eight it had a third of the capacity, and all of that was late. Each turn of the order also brought a buffer of readings that were 10 s old, which were opened one by one.
+  More sockets make that share small, and dropping from the head by the kernel's time of arrival makes it useful. Shrinking that socket's buffer instead would have dropped new readings and kept old ones after a mere stall.
+- **Equal time for sockets and commits was wrong.** Commits, copies and acks are over half of the work, so they queued instead.
+- **Turning costs goodput.** A seat that has just fallen silent is looked at ten times a second for 6.5 s. At first the order turned by an eighth every 2 s, which keeps more seats in that state than are served.
+- **Strict order gives a flood from one source the whole gateway.** So a socket with over a quarter of all arrivals, read or dropped, comes last in seven reads of eight.
+- **Reads are bounded in bytes,** at 128 KiB. The prototype's eight slots would have been eight datagrams for direct devices. Helper threads get 1 MiB from the same code. They stay, since they [drained a heatwave](gateway-speed.md#threads) three times as fast.
+- **Swamped is too early.** With all this after 0.5 s of queueing, the simulation's live readings stayed late for 12.6 s after a pause, since a gateway that would have caught up starved its sockets instead.
+  So it all begins only once the sockets also overflow, when readings are being lost anyway. Until then they are read in turn.
+
+## The simulation with 32 sockets
+
+"Give the simulated gateway the driver's sockets and their order" was reverted. A simulated gateway has ten sources, so one feeder's turn is a tenth of its traffic and has a tenth of its buffer. One seed each:
+
+| Simulated sockets | Pause: live again | Surge: goodput, live again | Tenfold copies of each frame: goodput |
+|---|---|---|---|
+| One queue, with the dropping | 0.2 s | 83%, 0.8 s | 69% |
+| One for each source, in turn, with nothing else changed | 17.8 s | 95%, 1.2 s | 69% |
+| One for each source, with the whole design | 17.8 s | 99%, not within 8 s | 46%, and no recovery |
+
+The second row fails without any of this design, probably for the model's coarseness. **The third is a warning that was not followed up:** with devices that retry, strict order may prolong a flood's aftermath.
+The simulation keeps its one queue, and so tests neither the order nor the dropping.
+
+## What stands in the way
+
+The join of readings and hellos visits every seat that is neither heard nor long silent. Real devices that lack acks greet every 4 s, so they never count as long silent, and seven of them for each served device would take more time than that one.
+`nordlicht load` sends no hellos, and doesn't show this. The cure is a load that is updated seat by seat, as words arrive and grow old.
