@@ -526,6 +526,16 @@ fn the_meters_that_are_left_end_an_activation_without_waiting() {
 }
 
 #[test]
+fn however_few_meters_are_left_they_keep_no_activation_that_has_lost_its_cause() {
+    for (seed, off) in (4..).zip([0.97, 0.98, 0.99, 0.993, 0.996, 0.998, 0.999]) {
+        let world = World { off: (3990, off), ..World::new(seed, 25_000) };
+        let estimates = world.run(6000, |ms| if ms < 4000.0 { -150.0 } else { 0.0 });
+        let last_ms = estimates.iter().rposition(|it| it.is_some_and(|mhz| mhz < -50)).unwrap();
+        assert!((3990..4300).contains(&last_ms), "{off}: {last_ms}");
+    }
+}
+
+#[test]
 fn liars_that_nudge_a_small_region_do_not_silence_its_quiet_meters() {
     const NOISY: MeterKind = MeterKind { step_mhz: 20.0, noise_mhz: 10.0, ..COARSE };
     for seed in 0..40 {

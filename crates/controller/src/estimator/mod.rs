@@ -520,9 +520,20 @@ impl Estimator {
             if -deviation * direction as i32 > NEAR_MHZ.into() {
                 self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
                 let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
-                self.census.is_doubted = self.poll.proof(halfway_mhz, direction, 0).is_some();
+                self.census.is_doubted = self.poll.proof(halfway_mhz, direction, 0).is_some()
+                    || self.few_deny(halfway_mhz, direction, heard_us);
             }
         }
+    }
+
+    /// While members rest, only those that never do are polled. They may be too few to prove anything, though they stand
+    /// for a quorum. Then it is enough that three quarters of all who still vote are beyond this frequency.
+    fn few_deny(&self, mhz: i32, direction: Direction, heard_us: u64) -> bool {
+        let voting = || self.members.rows.iter().filter(|row| row.sampled_us >= heard_us);
+        let is_beyond = |row: &&Member| (i32::from(row.mhz) - mhz) * direction as i32 > 0;
+        self.members.rest
+            && voting().filter(|row| row.rank < RESTING_QUOTA).count() < 2 * Quorum::MOST as usize
+            && 4 * voting().filter(is_beyond).count() > 3 * voting().count()
     }
 
     /// Those that moved the estimate have gone, and dissenters are left. They may be the grid beside a dark island, or
