@@ -15,4 +15,6 @@ The drill's votes are not on record, so nothing proves that this was its cause.
 
 **Fix:** while so few are polled, an activation is doubted once three quarters of all who still vote deny it (`Estimator::few_deny`). There is then no command. Liars who are left alone could already end an activation, and still can't start one.
 
+**The price,** which a second reader pointed out: honest members that rest are mostly silent, and liars are not. By arithmetic, 45% of liars are then 71% of those who vote. So where fewer than 32 members that never rest are left, they can by chance end a true activation.
+
 **Test:** `however_few_meters_are_left_they_keep_no_activation_that_has_lost_its_cause` allows 300 ms.
