@@ -5,6 +5,7 @@ import itertools
 from .faults.ailing import dead_disk, read_errors, read_errors_at_start
 from .faults.archiving import archive_and_restore, rebuild_without_object
 from .faults.at_random import overlap
+from .faults.backlogs import FAULTS, backlog
 from .faults.blackouts import blackout, holder_away, split_pair
 from .faults.choice import Fault, given
 from .faults.controllers import kill_after_command, kill_successor, kill_with_aggregators, short_life, unheard_holder
@@ -145,6 +146,10 @@ def old_roster(o: Operator) -> None:
 def twins(o: Operator) -> None:
     ways = "live", "sends only a backlog", "live, and its gateway dies", "sends a backlog after its gateway died"
     o.play(*(given(twin, how=how) for how in ways))
+
+
+def backlogs(o: Operator) -> None:
+    o.play(calm, *(given(backlog, then=then) for then in FAULTS))
 
 
 def final(o: Operator) -> None:
@@ -295,6 +300,7 @@ PLANS = {
         moves,
         old_roster,
         twins,
+        backlogs,
         final,
         late_holder,
         horizon,
