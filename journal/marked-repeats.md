@@ -21,8 +21,8 @@ The first five rows are prototypes on a3ccbe98, with three gateways on one core 
 | **Kept:** concentrators mark what they have seen before as of lower effort, and the kernel steers by that mark | 100% in every second, p99 544 ms |
 | The same build, with the replays unmarked among the live frames | 79%, and 62% in the worst second |
 
-The last two rows are one run each, with 400,000 devices at 68% load on one core of a busy EPYC (Zen 4), before the gateway dropped what had waited.
-A later run, at 72%, had 100% in every second with 4, 9 and 19 marked replays, though its generator was late with 19. Unmarked, it had 84, 53 and 37%.
+The last two rows are one run each, with 400,000 devices at 68% load on one core of a busy EPYC (Zen 4), with the sockets in order.
+A later run, at 72% and with [a design that was reverted](ordered-sockets.md), had 100% in every second with 4, 9 and 19 marked replays, though its generator was late with 19. Unmarked, it had 84, 53 and 37%.
 
 **Steering by time was not built,** for three reasons:
 

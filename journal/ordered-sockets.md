@@ -16,25 +16,28 @@ Figures are million readings a second, of 20 million offered.
 
 | Design | Capacity | Acked | Within 1 s | p99, s |
 |---|---|---|---|---|
-| 8 sockets in order, which turns every 10 s | 3.6 | 3.2 | 2.0 | 10.2 |
+| 8 sockets in order. **Kept,** but turning every 2 s, and not every 10 as here | 3.6 | 3.2 | 2.0 | 10.2 |
 | 32 sockets, every 4 s. A swamped gateway drops what has waited for 100 ms, and thin commits no longer wait | 4.0 | 4.0 | 2.7 | 1.8 |
-| **Kept:** also, it finishes commits and acks before it reads more | 3.1 | 3.1 | 2.8 | 1.2 |
+| Also, it finishes commits and acks before it reads more | 3.1 | 3.1 | 2.8 | 1.2 |
 | The same, dropping after 200 ms. The generator was late | 3.3 | 2.8 | 2.5 | 1.3 |
 | The same, with acks that may wait for the next commit | 2.8 | 2.8 | 2.4 | 1.5 |
 | The same, with an order that never turns | 3.7 | 3.7 | 3.6 | 1.1 |
-| The kept design again, on a busier machine, with the capacity measured a minute earlier | 3.3 | 2.5 | 2.2 | 1.5 |
+| The third row again, on a busier machine, with the capacity measured a minute earlier | 3.3 | 2.5 | 2.2 | 1.5 |
 
-So the aim of 90% was met in one run of two, and **is not shown**. No run was long enough for all 32 sockets to have been first; only a test of the order shows that none starves.
-All rows are from before the last change below, which was not timed on real processes.
+**The aim of 90% is missed.** The kept design had 22% in its one run, on 0.4 of a core and before the backlog's lane, and 88 of about 480 feeders had no ack on time. The third row's design had 91 and 66%.
+
+**That design collapsed the worst day, and was reverted.** With 4 million devices on a Zen 3, whose gateways were short of cores, it left 66 million readings unacked and never drained, where the builds before and after left none. That was one run, and its cause was not traced.
+A gateway that merely lacks a core looks swamped, and probably turned readings that it could have acked late into a backlog. The code is in "Have a swamped gateway drop what has waited and finish what it has taken, with 32 sockets".
+A narrower form, "Order the sockets and drop what has waited only once they have overflowed", passed the simulation, was never timed on real processes, and was reverted with it. What these designs taught:
 
 - **The last socket that is reached stays full.** With eight it had a third of the capacity, and all of that was late. Each turn of the order also brought a buffer of readings that were 10 s old, which were opened one by one.
   More sockets make that share small, and dropping from the head by the kernel's time of arrival makes it useful. Shrinking that socket's buffer instead would have dropped new readings and kept old ones after a mere stall.
 - **Equal time for sockets and commits was wrong.** Commits, copies and acks are over half of the work, so they queued instead.
-- **Turning costs goodput.** A seat that has just fallen silent is looked at ten times a second for 6.5 s. At first the order turned by an eighth every 2 s, which keeps more seats in that state than are served.
+- **Turning costs goodput.** A seat that has just fallen silent is looked at ten times a second for 6.5 s. An order that turns by an eighth every 2 s keeps more seats in that state than are served.
 - **Strict order gives a flood from one source the whole gateway.** So a socket with over a quarter of all arrivals, read or dropped, comes last in seven reads of eight.
 - **Reads are bounded in bytes,** at 128 KiB. The prototype's eight slots would have been eight datagrams for direct devices. Helper threads get 1 MiB from the same code. They stay, since they [drained a heatwave](gateway-speed.md#threads) three times as fast.
 - **Swamped is too early.** With all this after 0.5 s of queueing, the simulation's live readings stayed late for 12.6 s after a pause, since a gateway that would have caught up starved its sockets instead.
-  So it all begins only once the sockets also overflow, when readings are being lost anyway. Until then they are read in turn.
+  The narrower form began only once the sockets also overflowed, and read them in turn until then.
 
 ## The simulation with 32 sockets
 
@@ -47,7 +50,7 @@ All rows are from before the last change below, which was not timed on real proc
 | One for each source, with the whole design | 17.8 s | 99%, not within 8 s | 46%, and no recovery |
 
 The second row fails without any of this design, probably for the model's coarseness. **The third is a warning that was not followed up:** with devices that retry, strict order may prolong a flood's aftermath.
-The simulation keeps its one queue, and so tests neither the order nor the dropping.
+The simulation keeps its one queue, and so does not test the order.
 
 ## What stands in the way
 

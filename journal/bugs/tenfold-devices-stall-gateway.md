@@ -26,7 +26,7 @@ Million readings acked a second in the last measurement, of 2. Each figure is on
 So ef7695e7 may have been worse than 0.5.0, but both had collapsed.
 
 **What is left is plain overload.** The generator spreads the returning fleet over every feeder that it has filled, and each feeder has its own trains, commits, loads and windows. Without any flood, 450,000 devices took 51 to 60% of a Xeon's core, and 97% on 2,650 feeders.
-With [ordered sockets](../ordered-sockets.md), 400,000 devices that return to their own feeders after a flood of 4 million had 99.4% and 100% acked on time in the worst second of two runs. Spread over all 2,300 feeders, they had 39% and 56%.
+With [a way of reading sockets that was later reverted](../ordered-sockets.md), 400,000 devices that return to their own feeders after a flood of 4 million had 99.4% and 100% acked on time in the worst second of two runs. Spread over all 2,300 feeders, they had 39% and 56%.
 The profile is flat but for the sum of loads, at 15%. The case keeps its workload.
 
 **Cost:** with very many silent seats, a copy learns of them later, by a second for each 50,000. A new owner reads from its log what it was not told.

@@ -46,7 +46,6 @@ pub struct Workload {
     load: f64,
     running: f64,
     gaps_until: Mono,
-    is_flooded: bool,
     /// Counts the steps of work that could have waited, so that their time is kept out of the load.
     pub spare_steps: u64,
 }
@@ -88,15 +87,6 @@ impl Workload {
     /// Whether gaps in the readings that come now may be the gateway's own fault.
     pub fn has_caused_gaps(&self) -> bool {
         self.account.at < self.gaps_until
-    }
-
-    pub fn on_received(&mut self, has_overflowed: bool) {
-        self.is_flooded = self.is_swamped() && (self.is_flooded || has_overflowed);
-    }
-
-    /// Whether its sockets have overflowed since it was swamped. Until then it may yet catch up without any loss.
-    pub fn is_flooded(&self) -> bool {
-        self.is_flooded
     }
 
     pub fn busy(&self) -> f32 {
@@ -150,17 +140,5 @@ mod tests {
             workload.has_caused_gaps()
         });
         assert_eq!(blamed, [false, true, false]);
-    }
-
-    #[test]
-    fn it_is_flooded_from_an_overflow_while_swamped_until_it_has_caught_up() {
-        let mut workload = Workload::default();
-        let steps = [(100, true), (600, false), (700, true), (800, false), (0, false), (600, false)];
-        let flooded = steps.map(|(queued_ms, has_overflowed)| {
-            workload.account.queued_for = Duration::from_millis(queued_ms);
-            workload.on_received(has_overflowed);
-            workload.is_flooded()
-        });
-        assert_eq!(flooded, [false, false, true, true, false, false]);
     }
 }

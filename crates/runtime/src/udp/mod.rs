@@ -111,19 +111,15 @@ impl DeviceSocket {
         Ok(self)
     }
 
-    /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. It is
-    /// [`Self::stamped`] too.
+    /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. The
+    /// kernel also notes each arrival's time, for [`RecvBatch::iter_with_age`].
     pub fn sorted(mut self, first_bytes: &'static [u8]) -> io::Result<Self> {
         Arc::make_mut(&mut self.port).steering = Steering::FirstByte(first_bytes);
         // The kernel would sort a merged burst by its first datagram alone.
         setsockopt(&self.as_fd(), sockopt::UdpGroSegment, &false)?;
-        self.divided(first_bytes.len() + 1)?.stamped()
-    }
-
-    /// Has the kernel note each arrival's time, for [`RecvBatch::iter_with_age`]. Call it once all parts are there.
-    pub fn stamped(self) -> io::Result<Self> {
-        self.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
-        Ok(self)
+        let sorted = self.divided(first_bytes.len() + 1)?;
+        sorted.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
+        Ok(sorted)
     }
 
     pub fn fds(&self) -> impl Iterator<Item = BorrowedFd<'_>> {

@@ -60,7 +60,6 @@ struct Io {
     counted: Nanos,
     socket: VecDeque<(SocketAddr, Vec<u8>)>,
     queued_frames: u64,
-    has_overflowed: bool,
     messages: VecDeque<(NodeId, Message)>,
     disk: DiskThreads,
     out: Outbox,
@@ -88,21 +87,7 @@ impl GatewayProcess {
         let worker = Worker::new(disk, stored.sealed.clone(), reader, archive);
         let (at, disk) = (network.now * 1000, DiskThreads::new(id.index, weight, writer, stored, worker));
         let (ran, counted, socket, queued_frames, messages, out, outputs) = Default::default();
-        let has_overflowed = false;
-        let io = Io {
-            clock,
-            weight,
-            at,
-            ran,
-            counted,
-            socket,
-            queued_frames,
-            has_overflowed,
-            messages,
-            disk,
-            out,
-            outputs,
-        };
+        let io = Io { clock, weight, at, ran, counted, socket, queued_frames, messages, disk, out, outputs };
         Some(Self { id, gateway, turns: Turns::default(), io, rest: Rest::None })
     }
 
@@ -119,7 +104,6 @@ impl GatewayProcess {
                 io.queued_frames += frames(&bytes).count() as u64;
                 io.socket.push_back((from.address(), bytes));
             }
-            (_, Payload::Datagram(_)) => io.has_overflowed = true,
             _ => {}
         }
     }
@@ -216,11 +200,7 @@ impl Host for Io {
             self.spend_counted(gateway);
         }
         let fill = (taken * self.weight.max(1)) as f64 / costs::SOCKET_FRAMES as f64;
-        Received {
-            fill,
-            is_full: !self.socket.is_empty(),
-            has_overflowed: std::mem::take(&mut self.has_overflowed),
-        }
+        Received { fill, is_full: !self.socket.is_empty() }
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
