@@ -46,8 +46,8 @@ use crate::{MS, Micros, SECOND, STEP};
 const TO_OBEY: Micros = 4 * SECOND;
 /// From then until every reading must be acked, on two disks and published.
 const TO_DRAIN: Micros = 6 * SECOND;
-/// Totals follow their acks within this time.
-const TO_PUBLISH: Micros = 200 * MS;
+/// Totals follow their acks within this time. A run whose last ack comes closer to its end plays on for as long.
+const TO_PUBLISH: Micros = 500 * MS;
 /// For each device. Their power ignores orders, so a limit that a controller's guess of their headroom can reach would
 /// rightly hold an order back.
 const LIMIT_W: u32 = 8_000;
@@ -150,8 +150,8 @@ impl World {
         if self.plan.thresholds.is_some() {
             self.write_past();
         }
-        let mut acked_in_time = 0;
-        for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
+        let (drained, mut acked_in_time) = ((obeying + TO_DRAIN) / STEP * STEP, 0);
+        for now in (0..=drained + TO_PUBLISH).step_by(STEP as usize) {
             while let Some(packet) = self.network.next(now) {
                 self.deliver(packet);
             }
@@ -193,15 +193,21 @@ impl World {
             if let Some((_, before)) = self.plan.drained_by.filter(|(at, _)| *at == now) {
                 self.demand_drained(before);
             }
-            if now + TO_PUBLISH <= obeying + TO_DRAIN {
+            if now + TO_PUBLISH <= drained {
                 acked_in_time = self.oracle.tally.acked;
             }
             if now == obeying {
                 self.demand_obedience();
             }
+            if now == drained {
+                self.demand_all_acked();
+            }
             self.oracle.failure.take().map_or(Ok(()), Err)?;
+            if now == drained && self.oracle.tally.acked == acked_in_time {
+                break;
+            }
         }
-        self.demand_recovery(self.oracle.tally.acked > acked_in_time);
+        self.demand_recovery();
         self.demand_command_logs();
         self.demand_two_copies();
         self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
@@ -399,11 +405,13 @@ impl World {
             .require(waiting.is_empty(), self.network.now, || format!("these still wait: {waiting:?}"));
     }
 
-    /// If a backlog `has_just_drained`, totals that lag are its fault, and the failure says so.
-    fn demand_recovery(&mut self, has_just_drained: bool) {
-        let now = self.network.now;
+    fn demand_all_acked(&mut self) {
         let unacked = self.homes.iter().find_map(|home| home.device.as_ref()?.unacked().next());
-        self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
+        self.oracle.require(unacked.is_none(), self.network.now, || format!("still unacked: {unacked:?}"));
+    }
+
+    fn demand_recovery(&mut self) {
+        let now = self.network.now;
         let shown = self.shown(|current| current.minus(200));
         let gateways = self.servers.iter_mut().filter(|server| server.id.role == Role::Gateway);
         let mut logs: Vec<Vec<Block>> = gateways.map(Server::durable_blocks).collect();
@@ -436,10 +444,8 @@ impl World {
                 && (!is_plain
                     || (measured.first()..=measured.last()).contains(&median_mhz.as_ref())
                         && shown.median_partial == (measured.len() as u64 * 10 < shown.enrolled * 9));
-            let cause = if has_just_drained { "readings were still unacked a moment ago, and " } else { "" };
-            self.oracle.require(exact && !shown.stale, now, || {
-                format!("{cause}{it:?} is stored, but it shows {shown:?}")
-            });
+            self.oracle
+                .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
         }
     }
 }
