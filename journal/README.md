@@ -31,11 +31,16 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes.md)
 - [A quicker build](build.md)
 - [What the designs of 0.6 cost](cost-of-0.6.md)
+- [Where the time goes, with 4 million devices](where-the-time-goes.md)
+- [The cipher for several keys at once](cipher-for-many-keys.md)
+- [Prefetches that the processor drops](dropped-prefetches.md)
+- [Halving the gateway again: a miss](gateway-trains.md)
 
 ## Devices
 
 - [Protocol 3](protocol-3.md)
 - [Taking turns to greet](greetings.md)
+- [Bounding what devices send to relays](bounded-greetings.md)
 - [Retries on a full link](full-link.md)
 - [Attachment without events](attachment.md)
 - [One new device among four million](roster.md)
@@ -138,6 +143,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 ## Placement and overload
 
+- [The kernel sheds replays](marked-repeats.md)
+- [Sockets in order](ordered-sockets.md)
+- [Refilling a second copy](refill.md)
 - [Placement](placement.md)
 - [Calm placement, and judging nodes by their work](calm-placement.md)
 - [Moves that cost nothing, and the tail of the drain](moves.md)
@@ -169,6 +177,11 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 ## Testing
 
+- [An edge is no burst of work for the simulator](stamps.md)
+- [A cheaper visit](simulator-visits.md)
+- [Devices that are overloaded, fast or unacked](late-devices.md)
+- [What the simulator pays for a bundle](simulator-bundles.md)
+- [How the simulator and the servers share one machine](dividing-the-cores.md)
 - [The simulator](simulator.md)
 - [One visit for a sample, its acks and its renewal](simulator-sweeps.md)
 - [A cheaper edge, and why the whole fleet doesn't start](simulator-edges.md)

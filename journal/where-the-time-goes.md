@@ -52,3 +52,70 @@ Milliseconds from a step's first sample. A region has finished once 99% of its d
 - Even with ten cores idle, a step takes 119 ms, against 67 with 2 million. Each step gives all 4 million devices a command at once.
 - The heatwave and the storm add a third to the readings, but double the simulator's computing with 2 million, from 6.8 to 12.5 cores.
 - The overload sustains itself. Twenty seconds after the last fault, the simulator still takes 22 cores, where calm takes 14, and the relays twice theirs: unacked devices retry and greet.
+
+## Each step, on the same kind of machine
+
+Single runs, on several hosts, so a tenth either way means nothing. The last column is the CPU time that the host withheld. Costs are in the order of the table above.
+
+| Build | Adds | Drill, million devices | Verdict | Lag p99, ms | Loop p99, ms | ns a reading | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| 5d9f599a | Rounds, terms, the sieve, distinct replays, a thread for votes | `worst-day`, 2 | Void, late | 5.8 | 109 | 342, 76, 43, 36, 14, 955 | 12 |
+| | | `worst-day`, 3 | Void, not live | 1,600 | 1,433 | 354, 80, 41, 32, 12, 954 | 6 |
+| | | `fleet`, 4 | Never steady | 351 | | | 10 |
+| Then | [Stamps](stamps.md) and [plain visits](simulator-visits.md) | `worst-day`, 2 | Pass | 2.1 | 69.8 | 328, 80, 43, 36, 17, 853 | 2 |
+| | | `worst-day`, 3 | Pass | 4.0 | 83.9 | 304, 62, 32, 26, 10, 731 | 22 |
+| | | `fleet`, 4 | **Pass** | 3.5 | 76.7 | 299, 60, 27, 20, 8, 670 | 1 |
+| 609377d6 | [Divided cores](dividing-the-cores.md), [the lane](backlog-lane.md), paced hellos, only the seats heard | `worst-day`, 4 | Void, late, but live | 1,638 | 157 | 301, 62, 28, 27, 9, 695 | 8 |
+| | | `site-storm`, 1 | Pass | 1.7 | 69.7 | 465, 259, 121, 67, 37, 1,320 | 17 |
+| d4f9b607 | [Spread prefetches](dropped-prefetches.md) | `worst-day`, 4 | Void, late | 1,754 | 175 | 297, 66, 29, 29, 10, 745 | 9 |
+| | | `site-split`, 1 | Pass | 1.7 | 70.8 | 447, 281, 135, 72, 37, 1,297 | 34 |
+| | | `direct-large` | Late | 2.9 | 226 | 3,791, 7,615, 383, 111, 172, 12,381 | 29 |
+| A trial | Servers kept off the simulator's 18 cores | `worst-day`, 4 | Void, late | 451 | 130 | 252, 59, 27, 25, 9, 676 | 7 |
+| | 20 cores, in two ways | `worst-day`, 4 | Never steady, twice | | | | 105, 12 |
+| b4db21f9 | [Late devices](late-devices.md) | `worst-day` twice and `fleet`, 4 | Never steady | | | | 233, 168, 126 |
+| bd2603f5 | The trial's split, and plain visits up to 1 s late | `worst-day`, 4 | Void, late | 643 | 153 | 267, 57, 23, 24, 9, 645 | 2 |
+| | | | Void, late | 405 | 133 | 251, 59, 24, 24, 9, 677 | 6 |
+| | | `fleet`, 4 | Pass | 2.1 | 75.7 | 238, 60, 26, 20, 9, 617 | 5 |
+| A branch | [A swamped gateway drops what has waited](ordered-sockets.md) | `worst-day`, 4 | Void, and 66 million unacked | 2,022 | 1,119 | 336, 146, 46, 34, 15, 1,132 | 9 |
+| | | `site-lost`, 1 | Pass | 1.6 | 75.3 | 400, 234, 100, 51, 32, 1,320 | 17 |
+| f48db115 | The same, but only after an overflow | `worst-day`, 4 | Void, late, not live | 1,728 | 245 | 294, 66, 27, 28, 8, 756 | 2 |
+| | | | **Pass** | 2.8 | 80.0 | 242, 52, 23, 20, 8, 600 | 1 |
+| | | `worst-day`, 3 | Pass | 2.1 | 73.6 | 262, 62, 30, 25, 10, 660 | 7 |
+
+The dropping was reverted in c375df1c, on the evidence of the one collapse, before f48db115's runs were in. So the one pass had it, and whether it helps or harms is open.
+
+**A wrong guess.** Gateways were a fifth dearer in calm at 5d9f599a, and I suspected the wide cipher, the prefetches' level or the smaller reads. Each was switched back alone at 609377d6, in 12 s of `fleet` with 2 million.
+All three were gains: 253 ns as built, 262 with prefetches into the first level, 273 with reads of 1 MB, and 341 with the crate's cipher. That last run lost 7 s to the host, and all three trials test a flag in each prefetch.
+
+## After: the worst day that passed
+
+| | Measured | The limit | Ratio |
+|---|---|---|---|
+| The worst step, p99 | 80.0 ms | 42.5 | 1.9 |
+| The simulator, in calm | 11.5 cores | 3.8 | 3.0 |
+| The servers, in calm | 6.6 cores | 2.3 | 2.9 |
+
+| Seconds | Simulator | Gateways | Relays | The other three roles | On disk | Idle | Busiest thread |
+|---|---|---|---|---|---|---|---|
+| 0 to 7, calm with a step | 9.6 + 1.9 (0.9) | 3.3 + 1.1 (2.0) | 0.6 + 0.6 (0.4) | 0.8 + 0.3 (0.8) | 0.1 | 13.3 | A shard, 65% |
+| 10 to 15, heatwave and storm | 16.3 + 2.4 (1.2) | 5.4 + 1.4 (14.4) | 0.7 + 0.7 (1.0) | 1.1 + 0.3 (2.8) | 0.2 | 3.1 | A shard, 91% |
+| 25 to 45, all faults over | 9.4 + 2.0 (0.9) | 3.6 + 1.2 (2.1) | 0.5 + 0.5 (0.4) | 0.8 + 0.3 (0.7) | 0.3 | 13.1 | A shard, 64% |
+
+| Step at, s | Typical device | Slowest 1% | Half of the regions | 90% | The last |
+|---|---|---|---|---|---|
+| 3 | 36.9 | 67.1 | 65.1 | 69.6 | 72.1 |
+| 10.05, as the gateway dies | 44.1 | 77.4 | 72.7 | 80.9 | 83.2 |
+| 13 | 45.3 | 80.0 | 72.7 | 82.9 | 87.4 |
+| 15.7, after the controller's pause | 45.1 | 76.3 | 74.4 | 78.4 | 82.7 |
+| 40 | 41.5 | 71.7 | 66.8 | 74.9 | 75.3 |
+
+The tail from 90% of the regions to the last is under 5 ms. The last region differs from step to step, so it is no slower part and has no more work. I take it for waiting for a core, but did not trace that.
+
+## What stands in the way
+
+- **The storm leaves three cores, and the state is not stable.** In the runs that failed, the simulator's threads were 98 to 100% busy from second 10. Its kernel time then rose to as much as 5.4 cores, against 2.4, and the relays' own time by half.
+- **The heatwave costs the simulator 4.6 to 8 cores more than calm, for a quarter more readings** (seconds 18 to 25 at bd2603f5). That is the largest single part.
+- **Gateways wait for cores in the storm:** 14 threads at a time in the run that passed, and about 20 in the others.
+- **The servers are hardly cheaper than a3ccbe98's.** The cipher's gain is offset by the registers that 0.6 added, and the fixed cost of 2,400 feeders is untouched. With 100,000 devices on `fleet`'s cluster, a busy Zen 4 gave gateways 0.9 cores, relays 0.6, controllers 0.5, aggregators 0.3 and coordinators 0.1.
+- **An aggregator's profile is flat:** 40% in its main thread, 24% answering the drill, 20% in its links and 16% saving history. No function has 8%, so it was left.
+- **Some backlog drains slowly.** The drain takes about 24 s in most runs, against 6.6 s in the first run that passed. It is not traced.

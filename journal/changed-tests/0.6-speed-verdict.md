@@ -42,3 +42,8 @@ Three tests are looser, and some figures no longer mean quite what they did.
 |---|---|
 | A real concentrator marked the retry of a reading that it had never seen, and a simulated one didn't. So drills gave such retries a priority that they lack | The real one now remembers 3.2 s of readings. A later single retry is still marked there, and not in the simulator |
 | With three shared cores the simulator got one | It gets two |
+
+## Afterwards
+
+The excuse that was not accepted is gone. A run whose last ack comes in its last 500 ms now plays on for that long, and its totals must then be exact. Every reading must still be acked by the old deadline.
+That is the form that the second reader asked for, but the reader has not seen the change.
