@@ -16,8 +16,9 @@ const RUNS_FOR: Duration = Duration::from_secs(5);
 /// Devices that get no acks turn to another gateway after 1 s, and do so again in every second window. That gateway's
 /// report shows their joins up to 1 s later.
 const ACKS_ARE_MISSED: Duration = Duration::from_secs(3);
-/// Devices must go without a relay's answers for 5 s before its reports say that it is unreached.
-const WELCOMES_ARE_MISSED: Duration = Duration::from_secs(7);
+/// Devices must say for 5 s that a relay doesn't answer, before its reports call it unreached. While commands come, they
+/// greet only every 3.2 s, so that takes three more hellos after the first, and then a report.
+const WELCOMES_ARE_MISSED: Duration = Duration::from_secs(12);
 
 /// Why a node doesn't count yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
