@@ -111,6 +111,25 @@ All three were gains: 253 ns as built, 262 with prefetches into the first level,
 
 The tail from 90% of the regions to the last is under 5 ms. The last region differs from step to step, so it is no slower part and has no more work. I take it for waiting for a core, but did not trace that.
 
+## The last code, in turns with a3ccbe98
+
+This is 71da4a6c, on a Zen 3. The first rows are 12 s of `fleet`, and all passed.
+
+| | a3ccbe98 | 71da4a6c | Medians' ratio |
+|---|---|---|---|
+| Million readings a server CPU-second, 1 million devices | 1.60, 1.60, 1.52 | 1.45, 1.54, 1.44 | 0.91 |
+| The same, 2 million. The host withheld 32, 8, 1 s and 1, 1, 26 s | 2.04, 2.09, 2.18 | 2.26, 2.30, 1.96 | 1.08 |
+| The simulator's ns, 2 million | 985, 969, 935 | 742, 770, 813 | 0.79 |
+
+With a million, gateways cost the same as before, relays 152 ns against 129, and aggregators 76 against 54. The aggregators' rise is not traced; their memos are new.
+`worst-day` with 4 million and the seeds 7301 to 7303 was void each time, with loops of 198, 2,137 and 150 ms, while the host withheld 7, 95 and 10 s. All were safe, and left nothing unacked.
+
+| `drills/overload`, three runs side by side | Result |
+|---|---|
+| `pause`, at 61 to 65% load. All void, with a lag of 13 to 19 ms | Drained in 20.5, 22.2 and 18.6 s. Live again after 15.5, 15.1 and 12.5 s. An old reading cost 0.83, 0.76 and 0.65 of a live one. No owner moved |
+| Ten times the frames, at 71% load | 99.6, 100 and 100% of the worst second's live readings on time. Unmarked: 37, 50 and 61% |
+| Ten times the devices | 9, 6 and 9% of capacity on time, with over 1,100 feeders starved. Afterwards the worst second had 79 to 86%, and the peak was 1.3 to 1.7 GB |
+
 ## What stands in the way
 
 - **The storm leaves three cores, and the state is not stable.** In the runs that failed, the simulator's threads were 98 to 100% busy from second 10. Its kernel time then rose to as much as 5.4 cores, against 2.4, and the relays' own time by half.
