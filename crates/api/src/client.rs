@@ -2,6 +2,7 @@
 
 mod bearer;
 mod connections;
+mod follow;
 mod order;
 
 use std::io::{BufRead, BufReader, ErrorKind};

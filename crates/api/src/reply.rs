@@ -1,5 +1,6 @@
 //! What the HTTP API answers. Times are milliseconds of cluster time since 1970.
 
+mod follow;
 mod orders;
 mod products;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+pub use self::follow::*;
 pub use self::orders::*;
 pub use self::products::*;
 use crate::request::Droop;

@@ -367,7 +367,7 @@ impl DiskThreads {
         let dropped = reads.into_iter().map(|read| match &read {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
             Read::Look(_) => self.looks.try_send(read).is_err(),
-            Read::Recount { .. } => self.queries.try_send(read).is_err(),
+            Read::Recount { .. } | Read::Tail { .. } => self.queries.try_send(read).is_err(),
             Read::Offer { .. } | Read::Compare { .. } => self.listings.try_send(read).is_err(),
             Read::Recall(_) => self.recalls.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),

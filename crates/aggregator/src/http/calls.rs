@@ -77,6 +77,7 @@ impl Calls {
             (Role::Gateway, Message::Query(QueryMessage::Failed { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Contact { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Stamped { id, .. })) => id,
+            (Role::Gateway, Message::Query(QueryMessage::Listing { id, .. })) => id,
             _ => return Some(message),
         };
         let waiter = self.waiting().get(id)?.clone();

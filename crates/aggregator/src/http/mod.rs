@@ -12,6 +12,7 @@ mod dispatch;
 mod effect;
 mod enrol;
 mod failure;
+mod follow;
 mod health;
 mod lanes;
 mod metrics;
@@ -181,6 +182,7 @@ fn router(api: Arc<Api>) -> Router {
         nodes::routes,
         devices::routes,
         readings::routes,
+        follow::routes,
         orders::routes,
         preview::routes,
         audit::routes,

@@ -182,7 +182,7 @@ fn may_have_missed(catalogue: &Catalogue, feeder: FeederId, windows: &Range<Wind
 
 /// Whether retention may have deleted readings of `windows`. In a young cluster, the mark of release 0.3 lies before any
 /// reading: before the backlogs that devices brought to its founding.
-fn has_deleted(catalogue: &Catalogue, windows: Range<Window>) -> bool {
+pub(super) fn has_deleted(catalogue: &Catalogue, windows: Range<Window>) -> bool {
     let founded = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
     let is_rebuilt =
         catalogue.inherited.is_some() || catalogue.periods.first_window().is_some_and(|it| it < founded);

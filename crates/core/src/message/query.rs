@@ -64,6 +64,50 @@ pub enum QueryMessage {
         left_out: Vec<(FeederId, u32)>,
         next: Option<u64>,
     },
+    /// A follower's question. The answer is a [`Self::Listing`], or a [`Self::Page`] without origins.
+    Tail {
+        id: u64,
+        question: Tail,
+    },
+    Listing {
+        id: u64,
+        boot: u64,
+        listing: Listing,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Tail {
+    /// The log's blocks of `feeders` (all, if empty) from `first_span` on. The position `from` counts only for this `boot`.
+    List { feeders: Vec<FeederId>, first_span: u64, boot: u64, from: u64 },
+    /// The blocks at these rising positions.
+    Pick(Vec<u64>),
+}
+
+impl Tail {
+    /// No block is added to an answer that has so many.
+    pub const PICKED_BYTES: usize = 2 << 20;
+}
+
+/// A part of a log's index, in the order of the log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub blocks: Vec<Listed>,
+    /// The position from which to go on, now or once the log has grown.
+    pub next: u64,
+    pub has_more: bool,
+}
+
+/// A block that is fsynced in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub position: u64,
+    pub feeder: FeederId,
+    pub span: u64,
+    /// Two blocks with the same one have the same readings.
+    pub fingerprint: u64,
+    pub readings: u32,
+    pub len: u32,
 }
 
 /// A block's feeder and fingerprint.

@@ -7,6 +7,7 @@ pub mod recall;
 mod recount;
 pub mod roster;
 pub mod sealed;
+mod tail;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +16,7 @@ use std::ops::Range;
 use nordlicht_core::catalogue::{FileId, LogMark};
 use nordlicht_core::message::copy::{CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::history::HistoryMessage;
-use nordlicht_core::message::query::{QueryMessage, Recount};
+use nordlicht_core::message::query::{QueryMessage, Recount, Tail};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
@@ -102,6 +103,13 @@ pub enum Read {
     Recount {
         to: NodeId,
         question: Recount,
+    },
+    /// A follower's question, to this `boot` of the gateway.
+    Tail {
+        to: NodeId,
+        id: u64,
+        boot: u64,
+        question: Tail,
     },
 }
 
@@ -315,6 +323,9 @@ impl Read {
             Self::Recall(mut all) => {
                 recall(reader, &mut all);
                 Ok(Done::Recalled(all))
+            }
+            Self::Tail { to, id, boot, question } => {
+                Ok(Done::Send(to, Message::Query(tail::answer(reader, boot, id, question))))
             }
             Self::Recount { to, question } => recount(stored, question)
                 .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),

@@ -207,6 +207,9 @@ impl Gateway {
             QueryMessage::Recount(question) if self.files.is_checked() => {
                 self.reads.push(Read::Recount { to: from, question });
             }
+            QueryMessage::Tail { id, question } if !self.saved_roster.may_be_foreign() => {
+                self.reads.push(Read::Tail { to: from, id, boot: self.files.stamp.boot, question });
+            }
             QueryMessage::AskContact { id, feeder, seat } => {
                 let answer = match self.feeders.jobs([(feeder, ())].into_iter()).pop() {
                     Some((owned, ledger, ())) => {

@@ -31,7 +31,9 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
                 }
                 "post" => vec![&viewer, &analyst],
                 _ if path.starts_with("/v1/devices/") && !path.ends_with("/readings") => vec![&viewer],
-                _ if path.ends_with("/readings") || path.ends_with("/blocks") => vec![&viewer, &operator],
+                _ if path.ends_with("/readings") || path.starts_with("/v1/gateways/") => {
+                    vec![&viewer, &operator]
+                }
                 _ if path.starts_with("/v1/feeders") => vec![&viewer],
                 _ => vec![],
             };

@@ -11,6 +11,7 @@ mod running;
 mod segment;
 mod sought;
 mod store;
+mod tail;
 mod tear;
 mod trim;
 
