@@ -48,7 +48,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="run", description=__doc__)
     parser.add_argument("binary", type=Path, help="or the folder of a record, to judge it again")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--plan", choices=[*PLANS, "all"], default="quick", help="`all` is every plan but `long`")
+    parser.add_argument("--plan", choices=PLANS, default="quick")
     parser.add_argument("--devices", type=int, default=510, help="my own; at least 500")
     parser.add_argument("--background", type=int, default=2500, help="devices of the product's simulator")
     parser.add_argument("--keep", type=Path, help="a folder for the record, which is otherwise kept only on failure")
@@ -58,11 +58,7 @@ def main() -> int:
     wire.check_vectors()
     if args.binary.is_dir():
         verdict(args.binary.resolve(), "judged again")
-    plans = [plan for plan in PLANS if plan != "long"] if args.plan == "all" else [args.plan]
-    failed = [plan for plan in plans if not run(args, plan)]
-    if len(plans) > 1:
-        print(f"{len(plans) - len(failed)} of {len(plans)} plans passed. Failed: {' '.join(failed) or 'none'}")
-    return 1 if failed else 0
+    return 0 if run(args, args.plan) else 1
 
 
 if __name__ == "__main__":

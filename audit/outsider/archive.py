@@ -4,10 +4,12 @@ import contextlib
 import http.client
 import ipaddress
 import json
+import os
 import re
 import shutil
 import ssl
 import subprocess
+import tempfile
 import threading
 import time
 from datetime import UTC, datetime, timedelta
@@ -48,6 +50,7 @@ class Archive:
         self.data, self.mirror, self.lock = folder / "store", folder / "mirror", threading.Lock()
         self.data.mkdir()
         self.mirror.mkdir()
+        self.sockets = tempfile.TemporaryDirectory()  # The store's sockets have fixed names.
         certificate, key = certify(folder)
         credentials = [{"accessKey": KEY_ID, "secretKey": SECRET}]
         users: list[dict[str, object]] = [{"name": "cluster", "credentials": credentials}, {"name": "anonymous"}]
@@ -61,7 +64,8 @@ class Archive:
             f" -s3.config {folder}/store.json"
         )
         with (folder / "store.txt").open("w") as log:
-            self.process = subprocess.Popen(command.split(), stdout=log, stderr=log)
+            settings = os.environ | {"TMPDIR": self.sockets.name}
+            self.process = subprocess.Popen(command.split(), stdout=log, stderr=log, env=settings)
         deadline = time.monotonic() + 120
         while True:
             try:
@@ -101,3 +105,4 @@ class Archive:
         self.process.kill()
         self.process.wait()
         shutil.rmtree(self.data)
+        self.sockets.cleanup()

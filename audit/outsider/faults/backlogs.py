@@ -3,19 +3,21 @@
 import time
 
 from ..operating import Operator
-from ..world import DEAF, OFFLINE, ON, RUN, STORM
+from ..world import DEAF, OFFLINE, ON, RUN, STORM, UNHEARD
 
 AWAY_S = 14
 
 
 def backlog(o: Operator, then: str) -> None:
-    """Most devices of a large feeder are offline or deaf for 14 s, and a fault strikes as they catch up"""
+    """A large feeder's devices get no acks for 14 s, and a fault strikes as they catch up"""
     feeder, owner, copy = o.pair()
     which = [unit for unit in o.spare if o.feeder[o.units[unit][0]] == feeder]
+    everyone = [unit for unit, (device, kind) in enumerate(o.units) if kind == "own" and o.feeder.get(device) == feeder]
+    o.switch(UNHEARD, *everyone)
     o.switch(DEAF, *which[:4])
     o.switch(OFFLINE, *which[4:])
     time.sleep(AWAY_S)
-    o.switch(ON, *which)
+    o.switch(ON, *everyone)
     time.sleep(o.rng.uniform(0.7, 1.5))
     match then:
         case "the owner dies in a flood":
