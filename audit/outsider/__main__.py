@@ -30,9 +30,9 @@ def run(args: argparse.Namespace, plan: str) -> bool:
     judging = multiprocessing.get_context("fork").Process(target=verdict, args=(folder, f"{plan}, seed {args.seed}"))
     judging.start()
     judging.join()
-    if judging.exitcode or args.keep:
+    if judging.exitcode and not args.keep:
         print("The record is in", folder, flush=True)
-    else:
+    elif not args.keep:
         shutil.rmtree(folder)
     return not judging.exitcode
 

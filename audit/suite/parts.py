@@ -101,7 +101,7 @@ def plans(binary: Path) -> Iterator[Part]:
     minutes = dict(re.findall(r"(?m)^\| `([a-z-]+)`[^|]*\| ([\d.]+) \|", (AUDIT / "outsider/README.md").read_text()))
     for plan in PLANS:
         step = Step([AUDIT / "outsider/run", binary, "--plan", plan, "--keep", "."], of_plan)
-        yield Part(f"outsider/{plan}", 4 if plan == "resting" else 2, float(minutes[plan]), [step])
+        yield Part(f"outsider/{plan}", 4, float(minutes[plan]), [step])
 
 
 def upgrades(binary: Path, old: Path | None, old_firmware: Path | None) -> Iterator[Part]:
@@ -123,7 +123,7 @@ def all_parts(binary: Path, old: Path | None, old_firmware: Path | None) -> list
             for case in CASES
             if case.cores
         ),
-        Part("clients/up", 2, 2, [Step(python("-m", "clients", binary, "cluster"))]),
-        Part("clients/owners", 2, 4, [Step(deployed), Step([*deployed, "--self-test"])]),
+        Part("clients/up", 4, 2, [Step(python("-m", "clients", binary, "cluster"))]),
+        Part("clients/owners", 4, 4, [Step(deployed), Step([*deployed, "--self-test"])]),
         Part("planted", 8, 15, [Step(python(ROOT / "planted/run"))]),
     ]

@@ -1,0 +1,3 @@
+# A rehearsal of the final check
+
+In progress.
