@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_record::devices::{Answer, Response, Trip};
-use nordlicht_record::{Micros, Record};
+use nordlicht_record::{Micros, Part, Record};
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::health::Health;
@@ -44,7 +44,32 @@ pub fn moment(at: Micros) -> Micros {
 }
 
 pub fn score(record: &Record, health: &Health, leases: &Leases) -> (Vec<Edge>, Vec<Unscored>) {
-    let observed = observe(record);
+    score_parts(record, health, leases, |_, _| true)
+}
+
+/// The edges over the simulator's threads that were on time for each, where those have nine tenths of the fleet.
+/// A void drill shows these beside its verdict, which they never change.
+pub fn score_punctual(record: &Record, health: &Health, leases: &Leases) -> Vec<Edge> {
+    let is_punctual = |part: &Part, at: Micros| {
+        part.summary.late_stretches.iter().all(|&(from, until)| until < at || from > at + DEADLINE)
+    };
+    let fleet: u64 = record.parts.iter().map(|part| part.summary.devices).sum();
+    let punctual_devices = |at| -> u64 {
+        record.parts.iter().filter(|part| is_punctual(part, at)).map(|part| part.summary.devices).sum()
+    };
+    let (mut edges, _) = score_parts(record, health, leases, is_punctual);
+    edges.retain(|edge| punctual_devices((edge.at * 1e6).round() as Micros) * 10 >= fleet * 9);
+    edges
+}
+
+/// `counts` says whether a part's answers to the edge at some time are scored.
+fn score_parts(
+    record: &Record,
+    health: &Health,
+    leases: &Leases,
+    counts: impl Fn(&Part, Micros) -> bool,
+) -> (Vec<Edge>, Vec<Unscored>) {
+    let observed = observe(record, counts);
     let (mut edges, mut unscored) = (Vec::new(), Vec::new());
     for (&at, regions) in &observed {
         let mut timed = Vec::new();
@@ -63,7 +88,10 @@ pub fn score(record: &Record, health: &Health, leases: &Leases) -> (Vec<Edge>, V
     (edges, unscored)
 }
 
-fn observe(record: &Record) -> BTreeMap<Micros, BTreeMap<RegionId, Observed<'_>>> {
+fn observe(
+    record: &Record,
+    counts: impl Fn(&Part, Micros) -> bool,
+) -> BTreeMap<Micros, BTreeMap<RegionId, Observed<'_>>> {
     let earlier = |a: Option<Micros>, b: Option<Micros>| a.into_iter().chain(b).min();
     let mut edges: BTreeMap<_, BTreeMap<_, Observed>> = BTreeMap::new();
     for part in &record.parts {
@@ -78,8 +106,10 @@ fn observe(record: &Record) -> BTreeMap<Micros, BTreeMap<RegionId, Observed<'_>>
                 let all = edges.entry(moment(step.at_us)).or_default().entry(step.region).or_default();
                 all.first_sample = earlier(all.first_sample, step.first_sample_us);
                 all.first_arrival = earlier(all.first_arrival, step.first_arrival_us);
-                all.responses.extend(share.responses);
-                all.trips.extend(share.trips);
+                if counts(part, moment(step.at_us)) {
+                    all.responses.extend(share.responses);
+                    all.trips.extend(share.trips);
+                }
             }
         }
     }

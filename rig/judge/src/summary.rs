@@ -94,7 +94,26 @@ impl Verdict {
         let fsyncs = (!self.fsyncs_witnessed).then(|| {
             "The gateways' fsyncs were not witnessed, so acks were not timed against them.".to_owned()
         });
-        short.chain(unscored).chain(clocks).chain(fsyncs).collect()
+        short.chain(unscored).chain(clocks).chain(fsyncs).chain(self.beside_void()).collect()
+    }
+
+    /// What a void drill still shows. One stalled simulator among thirty voids a drill on shared machines.
+    fn beside_void(&self) -> Option<String> {
+        let steps: Vec<_> = self
+            .punctual_edges
+            .iter()
+            .map(|edge| format!("{:.1} ms at {} s", edge.p99_ms, edge.at))
+            .collect();
+        (!steps.is_empty()).then(|| {
+            format!(
+                "This is no pass. Nine tenths of the fleet were simulated on time for {} of {} edges, and had a p99 of {}. \
+                 The devices sampled {} readings a second.",
+                steps.len(),
+                self.report.edges.len(),
+                steps.join(", "),
+                grouped(self.sampled_per_s)
+            )
+        })
     }
 
     /// (subject, its figures).

@@ -1,7 +1,7 @@
 //! Runs every check, and puts the results together.
 
-use nordlicht_record::devices::Wait;
-use nordlicht_record::{MILLISECOND, Micros, Record, Run};
+use nordlicht_record::devices::{Summary, Wait};
+use nordlicht_record::{Micros, Record, Run, SECOND};
 
 use crate::aggregates::{Aggregates, Coverage};
 use crate::edges::{self, Unscored};
@@ -15,11 +15,10 @@ use crate::spans::Spans;
 use crate::tracking::{self, Following};
 use crate::windows::Windows;
 use crate::{
-    Figure, Grid, Report, claims, complete, holds, lag, limits, recovery, storage, throughput, usage,
+    Edge, Figure, Grid, Report, claims, complete, holds, lag, limits, recovery, storage, throughput, usage,
     wrong_way,
 };
 
-const VOID_ABOVE: Micros = 5 * MILLISECOND;
 /// How many equal stretches the charts divide the scenario into.
 const STRETCHES: Micros = 1000;
 
@@ -30,6 +29,9 @@ pub struct Verdict {
     pub findings: Findings,
     pub(crate) title: String,
     pub(crate) unscored: Vec<Unscored>,
+    /// If the drill is void: the edges over the simulator's threads that were on time.
+    pub(crate) punctual_edges: Vec<Edge>,
+    pub(crate) sampled_per_s: u64,
     /// When only `safe` was judged.
     pub(crate) short: Spans,
     /// How far two hosts' times may disagree.
@@ -69,7 +71,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let (past, clock_error) = (Past::of(record), clock_error(record));
 
     let lag = throughput::waits(record, Wait::Lag);
-    let void = lag.percentile(99).is_some_and(|p99| p99 > VOID_ABOVE);
+    let void = lag.percentile(99).is_some_and(|p99| p99 > Summary::LATE_ABOVE);
     // A simulator that stalls reads commands late, which must not make a void drill look unsafe.
     let stall = lag.percentile(100).filter(|_| void).unwrap_or(0);
 
@@ -135,6 +137,8 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
         findings,
         title: title(run),
         unscored,
+        punctual_edges: if void { edges::score_punctual(record, &health, &leases) } else { Vec::new() },
+        sampled_per_s: (readings.sampled as f64 * SECOND as f64 / run.duration_us() as f64) as u64,
         short: health.short,
         clock_error,
         fsyncs_witnessed: record.disks.iter().all(|disk| disk.witnessed),

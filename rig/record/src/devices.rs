@@ -25,10 +25,15 @@ pub struct Summary {
     /// How many readings were acked in each [`Self::STEP`] from time 0.
     #[serde(default)]
     pub acks_by_step: Vec<u64>,
+    /// From time 0: the starts and ends of the stretches in which over 1% of the part's events were late.
+    #[serde(default)]
+    pub late_stretches: Vec<(Micros, Micros)>,
 }
 
 impl Summary {
     pub const STEP: Micros = 100 * MILLISECOND;
+    /// The simulator is late with an event that it plays more than this after its time.
+    pub const LATE_ABOVE: Micros = 5 * MILLISECOND;
 }
 
 /// What became of a reading.

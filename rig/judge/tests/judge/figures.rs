@@ -105,6 +105,26 @@ fn a_slow_simulator_voids_all_but_a_safety_failure() {
 }
 
 #[test]
+fn a_void_drill_shows_the_edges_for_which_nine_tenths_of_the_fleet_were_simulated_on_time() {
+    // The second part answers a second late, and its simulator is late around the first edge only.
+    let summary = |late_devices| {
+        let verdict = judged(Stage::default(), |record| {
+            record.parts[0].summary.devices = 200 - late_devices;
+            let part = &mut record.parts[1];
+            part.summary.devices = late_devices;
+            part.delays.iter_mut().filter(|row| row.wait == Wait::Lag).for_each(|row| row.up_to_us = 5001);
+            part.responses.iter_mut().for_each(|row| row.after_us += 1_000_000);
+            part.summary.late_stretches = vec![(1_090_000, 1_300_000)];
+        });
+        assert_eq!((verdict.exit_code(), verdict.report.on_time), (3, false));
+        verdict.to_string()
+    };
+    let (tenth, more) = (summary(20), summary(21));
+    assert!(tenth.contains("2 of 2 edges, and had a p99 of 39.0 ms at 1 s, 1039.0 ms at 3 s."), "{tenth}");
+    assert!(more.contains("1 of 2 edges, and had a p99 of 1039.0 ms at 3 s."), "{more}");
+}
+
+#[test]
 fn a_late_or_missing_command_fails_the_edge_and_tracking() {
     let verdict = judged(Stage { silent: |ms| ms == 1020, ..Stage::default() }, |_| {});
     let report = &verdict.report;

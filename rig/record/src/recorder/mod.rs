@@ -6,6 +6,7 @@
 
 mod commands;
 mod histogram;
+mod late_stretches;
 mod readings;
 mod samples;
 mod steps;
@@ -21,6 +22,7 @@ use nordlicht_wire::{CommandHead, FeederId, RegionId, Seat};
 
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
+use self::late_stretches::LateStretches;
 pub use self::readings::Settling;
 use self::readings::{Clock, Readings};
 use self::samples::Run;
@@ -130,6 +132,7 @@ pub struct Recorder {
     steps: Steps,
     wrong_ways: WrongWays,
     lag: Histogram<LAG_STEP>,
+    late_stretches: LateStretches,
     /// When a device's disturbance stops counting, in order. It holds one entry for each that has ended.
     graces: VecDeque<(Micros, u32)>,
     /// By region.
@@ -177,6 +180,7 @@ impl Recorder {
             streaks: Streaks::default(),
             run: Run::default(),
             lag: Histogram::default(),
+            late_stretches: LateStretches::default(),
             graces: VecDeque::new(),
             heard: vec![None; setup.regions.into()],
             census: Census::new(setup.regions),
@@ -230,6 +234,7 @@ impl Recorder {
             self.change_standing(device as usize, now, |watch| watch.disturbances -= 1);
         }
         self.steps.tick(now);
+        self.late_stretches.tick(now - self.zero, &self.lag);
     }
 
     /// The true frequency of every zone. Call it for each millisecond of the scenario, its end included.
@@ -334,6 +339,7 @@ impl Recorder {
         self.end_run();
         let mut part = self.part;
         part.summary.ended_us = now_us as Micros;
+        part.summary.late_stretches = self.late_stretches.found;
         part.heard.extend(self.heard.into_iter().flatten());
         part.delays.extend(self.lag.rows(Wait::Lag));
         self.readings.finish(&mut part);
