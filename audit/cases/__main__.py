@@ -24,6 +24,8 @@ LIMIT_S, LONG_LIMIT_S = 600, 1200
 RESULT = "outcome.json"
 STARVED_S = 0.25
 """Devices that are held up for longer than a window make faults of their own."""
+REPORTS: dict[Case, str] = {}
+"""What each case came to. Those that failed are printed again at the end, where a long log is read."""
 
 
 class Outcome(Enum):
@@ -86,7 +88,8 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
         shutil.rmtree(folder, ignore_errors=True)
     title = case.name if case.name == case.issue else f"{case.issue}: {case.name}"
     lines = [f"{outcome.value:<14}{title} ({time.monotonic() - began:.0f} s)", *text.strip().splitlines()]
-    print("\n    ".join(lines), flush=True)
+    REPORTS[case] = "\n    ".join(lines)
+    print(REPORTS[case], flush=True)
     return outcome
 
 
@@ -121,12 +124,12 @@ def main() -> int:
     if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
-    outcomes = Counter(
-        play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs).values()
-    )
+    played = play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs)
     problems = [] if named else known.disagreements()
-    print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in outcomes.items()), sep="\n")
-    return int(bool(problems) or any(outcome.fails for outcome in outcomes))
+    problems += [f"failed: {REPORTS[case]}" for case, outcome in played.items() if outcome.fails]
+    counts = Counter(played.values())
+    print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in counts.items()), sep="\n")
+    return int(bool(problems))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 
 use common::{eventually, permit};
@@ -100,11 +100,24 @@ fn play_in(folder: tempfile::TempDir) -> Vec<Value> {
 
 /// The processes whose command line names the folder.
 fn processes_in(folder: &Path) -> usize {
-    let lines = fs::read_dir("/proc")
-        .unwrap()
-        .flatten()
-        .filter_map(|entry| fs::read(entry.path().join("cmdline")).ok());
-    lines.filter(|line| String::from_utf8_lossy(line).contains(folder.to_str().unwrap())).count()
+    proc_folders_of(folder).len()
+}
+
+/// The folders in `/proc` of the processes whose command line names `folder`.
+fn proc_folders_of(folder: &Path) -> Vec<PathBuf> {
+    let names_folder = |process: &PathBuf| {
+        fs::read(process.join("cmdline"))
+            .is_ok_and(|line| String::from_utf8_lossy(&line).contains(folder.to_str().unwrap()))
+    };
+    fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(names_folder).collect()
+}
+
+/// A dying process loses its command line first, and keeps its sockets and locks until its last thread has ended.
+fn has_ended(process: &Path) -> bool {
+    let is_zombie = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("stat")).map_or(true, |stat| stat.contains(") Z "))
+    };
+    fs::read_dir(process.join("task")).map_or(true, |threads| threads.flatten().all(is_zombie))
 }
 
 fn wait_for_line(log: &Path, line: &str) {
@@ -220,8 +233,10 @@ fn a_host_loses_power_and_rejoins() {
     let start = |host| Running::start(folder, &format!("drill p --host {host} --out {host}"));
     let mut hosts = ["a", "b", "c"].map(start);
     wait_for_line(&folder.join("c/logs/drill.log"), "kill gateway:2");
+    let nodes = proc_folders_of(&folder.join("c"));
+    assert!(!nodes.is_empty());
     hosts[2].signal(Signal::SIGKILL);
-    eventually("its node to end", || (processes_in(&folder.join("c")) == 0).then_some(()));
+    eventually("its node to end", || nodes.iter().all(|node| has_ended(node)).then_some(()));
     hosts[2] = start("c");
     assert!(hosts.iter_mut().all(|host| host.0.wait().unwrap().success()));
 

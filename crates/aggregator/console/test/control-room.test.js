@@ -66,7 +66,11 @@ test("under a stop a region can be held back, and a resume gets past a paused ag
   assert.ok(stop.x + stop.width <= 390);
   await click(page, "Disarm region 5", "Disarm");
   await page.locator('[aria-label="Arm region 5"]:focus').waitFor();
-  assert.equal(await page.locator("#regions .mark", { hasText: "STOPPED" }).count(), 11);
+  // A region's row follows its controller's report, which can come after the stop's alarm.
+  await page.locator("#regions .mark", { hasText: "DISARMED" }).waitFor();
+  const stopped = page.locator("#regions .mark", { hasText: "STOPPED" });
+  await stopped.nth(10).waitFor();
+  assert.equal(await stopped.count(), 11);
   await whilePaused(
     (node) => api.endsWith(node.public),
     async () => {

@@ -207,10 +207,9 @@ fn start_and_expect_no_silent_end(cluster: &mut Cluster) {
     cluster.start_all();
     let is_behind = |cluster: &Cluster| cluster.client().nodes().ok().map(|nodes| nodes.time_is_behind);
     eventually("a tentative time", || is_behind(cluster).filter(|is_behind| *is_behind));
-    assert!(
-        cluster.refused("export readings --from -1s --out all.csv").contains("saved readings may be later")
-    );
-    let now = cluster.client().nodes().unwrap().time / 200 * 200;
+    let refusal = cluster.refused("export readings --from -1s --out all.csv");
+    assert!(refusal.contains("saved readings may be later"), "{refusal}");
+    let now = eventually("the time", || cluster.client().nodes().ok()).time / 200 * 200;
     let path = format!("/v1/regions/windows?from={}&to={}", now + 600_000, now + 601_000);
     assert!(!eventually("a page", || cluster.client().get::<WindowPage>(&path).ok()).is_whole());
     cluster.spawn_devices();
