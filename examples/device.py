@@ -316,7 +316,7 @@ class Device:
         self.slow: set[Address] = set()
         self.unmet = 16  # The shortest period that it has greeted with since a relay last answered.
         self.hello_counter = self.failed_tries = 0
-        self.window, self.welcomed, self.must_greet = -1, False, True
+        self.window, self.welcomed, self.must_greet, self.is_prompted = -1, False, True, False
         self.joined = self.greeted = now - 60 * SECOND
 
         self.unacked: dict[int, Reading] = {}
@@ -368,7 +368,7 @@ class Device:
             self.window = cluster_time // WINDOW
             offset = self.seat.greeting_offset() if self.seat else 0
             self.must_greet |= self.is_greeting_due(now, self.window + offset)
-        if self.must_greet:
+        if self.must_greet or (self.is_prompted and now - self.greeted >= 3 * SECOND):
             self.greet(now)
         if self.seat is None or self.clock_offset is None:
             return
@@ -471,7 +471,8 @@ class Device:
                 return
             self.hello_counter = counter - 1
         period, early = self.greeting_periods(now)
-        self.must_greet, self.greeted, self.unmet = False, now, min(self.unmet, period if early else 16)
+        self.must_greet = self.is_prompted = False
+        self.greeted, self.unmet = now, min(self.unmet, period if early else 16)
         self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello.asked < 5 * SECOND}
         self.failed_tries = self.failed_tries + 1 if self.unanswered else 0
         relays = self.relays or [self.flashed_relay(self.failed_tries // 5 + n) for n in (0, 1)]
@@ -494,8 +495,8 @@ class Device:
     def on_welcome(self, now: int, header: bytes, body: bytes) -> None:
         boot_count, counter, relay_boot, relay_clock, cluster_time = struct.unpack_from("<IIQQQ", body)
         region, moved, version = struct.unpack_from("<HHQ", body, 37)
-        if counter == 0 and now - self.greeted >= 3 * SECOND:
-            self.must_greet, self.unmet = True, min(self.unmet, 8)
+        if counter == 0:
+            self.is_prompted, self.unmet = True, min(self.unmet, 8)
         if boot_count != self.boot_count or counter not in self.hellos:
             return
         hello = self.hellos.pop(counter)

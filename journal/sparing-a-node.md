@@ -35,3 +35,25 @@ But a served device greets again only after 20 s, and one without a seat says so
 or it has the copy of a feeder whose owner has twice that feeder's seats. With a single running feeder, a gateway without its port can still pass.
 
 Asking the public port from inside the cluster was the other option. That is not the devices' path, and many routers don't turn it back.
+
+## Devices confirm a relay
+
+The relay's 7 s had to become 12 when [devices grew patient](bugs/wait-passes-mute-relay-again.md), and would have to follow each later change of the firmware. Both objections to proof had an answer:
+
+| Objection | Answer |
+|---|---|
+| A served device greets again only after 20 s | The relay prompts up to three devices of each feeder. Firmware of 0.5 knows that frame from revocations, and greets 3 s after its last hello |
+| A device without a seat says falsely that it has missed nothing | Its hellos have no round trip, so it is no witness. Nor is one that is being handed new keys, since it then forgets its misses |
+
+The proof is a later hello, to either relay, which says that this one's answer came. A relay counts once each of its running feeders has given that or [is unreached](../crates/relay/src/census/register.rs), and one has given it.
+
+| Other option | Why not |
+|---|---|
+| One device's proof for the whole relay | A cut between the relay and some feeders would pass, which the timer had caught |
+| A ticket that lasts 3 s in place of the prompt | A lost hello would then revert its device |
+| A new field in the hello | Firmware of 0.5 could prove nothing |
+| Any device's second hello, with no list of witnesses | Without a bound on the prompts, a fleet that starts would greet twice as often |
+
+**Cost.** Up to three more hellos for each feeder and relay, once. A small feeder behind a concentrator, with no voter, first greets a restarted relay after up to 40 s, and the wait now lasts until then.
+
+**A wrong guess:** that a hello's counter tells which relay and which greeting it is for. That holds for the Rust firmware, but the protocol only says that it rises. `examples/device.py` also dropped a prompt that came within 3 s of its hello, against the protocol, and now keeps it.

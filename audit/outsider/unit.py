@@ -85,6 +85,7 @@ class Unit:
         self.spare, self.was_starved, self.too_old_at = 6, False, -NEVER
         self.asked: dict[int, tuple[int, Address, int]] = {}
         self.missed: set[Address] = set()
+        self.is_prompted = False
         self.disowned: set[Address] = set()
         self.tickets: list[Ticket] = []
         self.in_use: Ticket | None = None
@@ -157,7 +158,7 @@ class Unit:
         routine = max(1, self.tickets[-1].life_s * 5 // 3) if self.tickets else 100
         if not early and turn % 8 == 0:
             self.spare = min(6, self.spare + 1)
-        if turn % routine == 0 or period and turn % period == 0:
+        if turn % routine == 0 or period and turn % period == 0 or self.is_prompted and t - self.greeted >= 3 * SECOND:
             self.greet(t)
         elif self.spare and early and turn % early == 0:
             self.spare -= 1
@@ -166,6 +167,7 @@ class Unit:
     def greet(self, t: int, not_within: int = 0) -> None:
         if t - self.greeted < not_within:
             return
+        self.is_prompted = False
         self.greeted, self.tries = t, self.tries + 1 if self.missed >= set(self.relays) else 0
         flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
         flags |= 16 * (self.unheard_for(t) >= SECOND)
@@ -433,6 +435,7 @@ class Unit:
 
     def on_welcome(self, t: int, frame: bytes, plain: bytes) -> None:
         boot_count, counter, boot, clock, cluster = struct.unpack_from("<IIQQQ", plain)
+        self.is_prompted |= counter == 0
         if boot_count != self.boot or counter not in self.asked:
             return
         asked, relay, worth_w = self.asked.pop(counter)

@@ -6,6 +6,6 @@
 
 **Cause:** [served devices no longer hurry](../bounded-greetings.md) over an unanswered hello. They greet every 3.2 s, where they greeted every 0.8 s, so their complaints take longer than the 7 s that the aggregator allowed for them.
 
-**Fix:** the aggregator allows 12 s.
+**First fix:** the aggregator allowed 12 s. That was a timer in place of evidence, and it took two cases of rolls to their limits.
 
-**Cost:** a relay's step in a roll takes 5 s longer. The bound is still a timer, tied to the firmware's pace by a comment alone. A relay should count once a device has confirmed its welcome, which is not built.
+**Fix:** a relay counts once [its devices have confirmed it](../sparing-a-node.md#devices-confirm-a-relay), and the timer is gone.

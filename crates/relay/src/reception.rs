@@ -11,8 +11,8 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{
-    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, ListedServer, MasterKeys, Place, RegionId,
-    Rejected, Reminder, Seat, ServerList, Vote, Welcome, frames,
+    DeviceId, FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, ListedServer, MasterKeys, Place,
+    RegionId, Rejected, Reminder, Seat, ServerList, Vote, Welcome, frames,
 };
 use rustc_hash::FxHashMap;
 
@@ -77,6 +77,12 @@ fn listed_servers(map: &ClusterMap) -> impl Iterator<Item = ListedServer> {
 
 fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
     map.gateway_addresses(feeder).zip(map.relay_addresses(feeder))
+}
+
+/// Asks a device to greet.
+fn prompt(device: DeviceId, key: &Key, unique: &mut u128) -> [u8; Welcome::LEN] {
+    *unique += 1;
+    Welcome { device, ..Welcome::default() }.seal(key, *unique)
 }
 
 #[derive(Default)]
@@ -289,9 +295,7 @@ impl Reception {
         for (device, seat) in self.dismissals.take_due(now) {
             let Some(feeder) = self.feeders.get(&seat.feeder) else { continue };
             for master in self.key.next.iter().chain([&self.key.current]) {
-                self.unique += 1;
-                let prompt =
-                    Welcome { device, ..Welcome::default() }.seal(&master.device_key(device), self.unique);
+                let prompt = prompt(device, &master.device_key(device), &mut self.unique);
                 feeder.subscriptions.ways_to(now, seat.index).for_each(|to| send(to, &prompt));
             }
         }
@@ -539,9 +543,12 @@ impl Reception {
         self.unique += 1;
         self.hello_limiter.on_welcome(now);
         reply(&welcome.seal(&key, self.unique));
-        if let Some(list) =
-            self.key_list.to_hand_out().filter(|list| place.is_some() && list.number() > hello.key_list)
-        {
+        let Some(Place { seat, .. }) = place else { return };
+        let new_list = self.key_list.to_hand_out().filter(|list| list.number() > hello.key_list);
+        if self.census.chooses_witness(now, seat, &hello, new_list.is_none()) {
+            reply(&prompt(device, &key, &mut self.unique));
+        }
+        if let Some(list) = new_list {
             self.counters.old_key_hellos += 1;
             reply(&list.frame(device));
         }

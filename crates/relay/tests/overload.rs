@@ -160,20 +160,21 @@ impl Relay {
             let (now, time) = (Mono(self.busy_us[0]), ClusterTime(START_US + self.busy_us[0]));
             self.reception.on_batch(now, self.queue.len() > 1);
             let Some((device, bundled, frame)) = self.queue.pop_front() else { break };
-            let mut welcome = None;
+            let mut replies = Vec::new();
             let arrival = (sender(device, bundled), Duration::ZERO, &frame[..]);
-            self.reception.on_datagram(now, time, arrival, |it| welcome = Some(Bytes::copy_from_slice(it)));
+            self.reception.on_datagram(now, time, arrival, |it| replies.push(Bytes::copy_from_slice(it)));
             let found = (Hello::peek(&frame).unwrap().device, Some(seat(device)));
-            self.reception.on_found(now, time, found, |_, it| welcome = Some(Bytes::copy_from_slice(it)));
+            self.reception.on_found(now, time, found, |_, it| replies.push(Bytes::copy_from_slice(it)));
             self.queued_us -= RECEIVING_US[usize::from(bundled)];
             self.busy_us[0] += RECEIVING_US[usize::from(bundled)];
-            if let Some(welcome) = welcome {
+            if replies.is_empty() && !bundled {
+                self.busy_us[0] += CHECKING_US;
+            }
+            for welcome in replies {
                 let place = Welcome::open(&welcome, &KEY.device_key(device)).unwrap().place;
                 self.tickets.extend(place.and_then(|it| it.ticket).map(|it| (it.roll, it.number)));
                 self.busy_us[0] += WELCOMING_US[usize::from(bundled)];
                 send(device..device + 1, welcome);
-            } else if !bundled {
-                self.busy_us[0] += CHECKING_US;
             }
         }
         let now = Mono(ms * 1000);

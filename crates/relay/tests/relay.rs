@@ -172,7 +172,7 @@ fn only_a_device_that_has_many_neighbours_a_quick_link_and_no_vote_gets_a_long_t
         let hello = Hello { device, boot: 1, bundled, round_trip_ms, ..Hello::default() }.seal(&key);
         relay.on_datagram(at(0), TIME, (address(bundled.into()), Duration::ZERO, &hello), |_| ());
         relay.on_found(at(0), TIME, (device, Some(Seat { feeder: 0, index: device })), |_, frame| {
-            let place = Welcome::open(frame, &key).unwrap().place.unwrap();
+            let Some(place) = Welcome::open(frame, &key).unwrap().place else { return };
             let may_rest = (49..500).contains(&device) && device % 4 < 2 && place.rank >= Vote::NOMINAL_QUOTA;
             assert_eq!(place.ticket.unwrap().life_s, if may_rest { 120 } else { 60 }, "{device}");
             long += u32::from(may_rest);

@@ -3,11 +3,11 @@
 //! A node can come back from a restart without its public port, and look well to every other node. Placement finds that
 //! out only after a rolling restart has gone on to the next. So while devices run, a node counts only once it serves some.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::member::{GatewayReport, Report};
+use nordlicht_core::message::member::{GatewayReport, Reached, Report};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Placement, Role, Roster};
 use nordlicht_wire::FeederId;
 
@@ -16,9 +16,6 @@ const RUNS_FOR: Duration = Duration::from_secs(5);
 /// Devices that get no acks turn to another gateway after 1 s, and do so again in every second window. That gateway's
 /// report shows their joins up to 1 s later.
 const ACKS_ARE_MISSED: Duration = Duration::from_secs(3);
-/// Devices must say for 5 s that a relay doesn't answer, before its reports call it unreached. While commands come, they
-/// greet only every 3.2 s, so that takes three more hellos after the first, and then a report.
-const WELCOMES_ARE_MISSED: Duration = Duration::from_secs(12);
 
 /// Why a node doesn't count yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +23,8 @@ pub enum Lack {
     ServesNone,
     /// The node hears devices. They have yet to complain if they don't hear the node.
     HasJustBegun,
+    /// The relay hears devices, and those of some feeders have yet to say whether they hear the relay.
+    IsUnconfirmed,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,9 +41,8 @@ struct Feeder {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Node {
-    /// A gateway's boot, or the frames that a relay has had since its start.
-    mark: u64,
+struct Gateway {
+    boot: u64,
     /// If it has heard a device: by when the devices will have said so if they don't hear it.
     proven_at: Option<Mono>,
 }
@@ -52,34 +50,26 @@ struct Node {
 #[derive(Clone, Default)]
 pub struct Service {
     feeders: Arc<Vec<Feeder>>,
-    nodes: BTreeMap<NodeId, Node>,
+    gateways: BTreeMap<NodeId, Gateway>,
 }
 
 impl Service {
     pub fn on_report(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {
-        let known = self.nodes.get(&from).copied();
-        let (mark, has_restarted, hears, delay) = if let Some(gateway) = &report.gateway {
-            self.watch_feeders(now, from, gateway, map);
-            // A gateway that has lost all its feeders may have lost them for a cause.
-            let has_restarted =
-                known.is_some_and(|it| it.mark != gateway.stamp.boot) || gateway.owned.is_empty();
-            let hears = gateway.owned.iter().any(|it| it.accepted_per_s > 0);
-            (gateway.stamp.boot, has_restarted, hears, ACKS_ARE_MISSED)
-        } else if from.role == Role::Relay {
-            let frames = report.reached.frames;
-            (frames, frames == 0 || known.is_some_and(|it| frames < it.mark), frames > 0, WELCOMES_ARE_MISSED)
-        } else {
-            return;
-        };
-        // A node that hears devices in its first report to this aggregator has been running before it.
-        let delay = if known.is_some() { delay } else { Duration::ZERO };
-        let proven_at = known.and_then(|it| it.proven_at).filter(|_| !has_restarted);
-        self.nodes.insert(from, Node { mark, proven_at: proven_at.or(hears.then_some(now + delay)) });
+        let Some(report) = &report.gateway else { return };
+        self.watch_feeders(now, from, report, map);
+        let (known, boot) = (self.gateways.get(&from), report.stamp.boot);
+        // A gateway that hears devices in its first report to this aggregator has been running before it.
+        let delay = if known.is_some() { ACKS_ARE_MISSED } else { Duration::ZERO };
+        // One that has lost all its feeders may have lost them for a cause.
+        let proven_at =
+            known.filter(|it| it.boot == boot && !report.owned.is_empty()).and_then(|it| it.proven_at);
+        let hears = report.owned.iter().any(|it| it.accepted_per_s > 0);
+        self.gateways.insert(from, Gateway { boot, proven_at: proven_at.or(hears.then_some(now + delay)) });
     }
 
     fn watch_feeders(&mut self, now: Mono, from: NodeId, report: &GatewayReport, map: &ClusterMap) {
         let heard_by = Some((from, report.stamp.boot));
-        let proven_at = if self.nodes.contains_key(&from) { now + ACKS_ARE_MISSED } else { now };
+        let proven_at = if self.gateways.contains_key(&from) { now + ACKS_ARE_MISSED } else { now };
         let feeders = Arc::make_mut(&mut self.feeders);
         feeders.resize(map.placements.len(), Feeder::default());
         for owned in report.owned.iter().filter(|it| it.accepted_per_s > 0) {
@@ -100,37 +90,61 @@ impl Service {
         }
     }
 
-    /// What a node lacks, unless no device is there for it to serve.
-    pub fn lack(&self, now: Mono, node: NodeId, map: &ClusterMap, roster: &Roster) -> Option<Lack> {
+    /// What a node lacks, unless no device is there for it to serve. `reached` is from its last report.
+    pub fn lack(
+        &self,
+        now: Mono,
+        (node, reached): (NodeId, &Reached),
+        map: &ClusterMap,
+        roster: &Roster,
+    ) -> Option<Lack> {
         let placed = self.feeders.iter().zip(&map.placements).zip(0..=FeederId::MAX);
         let running = placed.filter(|((feeder, _), _)| now < feeder.runs_until);
-        let running = Vec::from_iter(running.map(|((feeder, placement), id)| (id, feeder, placement)));
-        let mut has_only_new_feeders = false;
-        let is_needed = match node.role {
-            Role::Relay => running.iter().any(|(.., placement)| placement.relays.contains(&node.index)),
-            Role::Gateway => {
-                let mut own =
-                    running.iter().filter(|(.., placement)| placement.owner == node.index).peekable();
-                if own.peek().is_none() {
-                    let running = Vec::from_iter(running.iter().map(|(id, _, placement)| (*id, **placement)));
-                    return is_due_a_feeder(node, &running, map, roster).then_some(Lack::ServesNone);
-                }
-                let mut kept = own.map(|it| it.1).filter(|it| now >= it.deserted_until).peekable();
-                if kept.peek().is_none() {
-                    return Some(Lack::ServesNone);
-                }
-                // Feeders arrive one by one, and the newest has had no time to desert.
-                has_only_new_feeders =
-                    kept.all(|it| now < it.proven_at || it.heard_by.is_none_or(|(by, _)| by != node));
-                true
+        let running = running.map(|((_, placement), id)| (id, *placement));
+        match node.role {
+            Role::Relay => {
+                let own = running.filter(|(_, placement)| placement.relays.contains(&node.index));
+                lack_of_relay(reached, &own.map(|(id, _)| id).collect())
             }
-            _ => false,
-        };
-        match self.nodes.get(&node).and_then(|it| it.proven_at) {
-            _ if !is_needed => None,
-            None => Some(Lack::ServesNone),
-            Some(proven_at) => (now < proven_at || has_only_new_feeders).then_some(Lack::HasJustBegun),
+            Role::Gateway => self.lack_of_gateway(now, node, &Vec::from_iter(running), map, roster),
+            _ => None,
         }
+    }
+
+    fn lack_of_gateway(
+        &self,
+        now: Mono,
+        node: NodeId,
+        running: &[(FeederId, Placement)],
+        map: &ClusterMap,
+        roster: &Roster,
+    ) -> Option<Lack> {
+        let mut own = running.iter().filter(|(_, placement)| placement.owner == node.index).peekable();
+        if own.peek().is_none() {
+            return is_due_a_feeder(node, running, map, roster).then_some(Lack::ServesNone);
+        }
+        let own = own.map(|(id, _)| &self.feeders[usize::from(*id)]);
+        let mut kept = own.filter(|it| now >= it.deserted_until).peekable();
+        let proven_at = self.gateways.get(&node).and_then(|it| it.proven_at);
+        let Some(proven_at) = proven_at.filter(|_| kept.peek().is_some()) else {
+            return Some(Lack::ServesNone);
+        };
+        // Feeders arrive one by one, and the newest has had no time to desert.
+        let has_only_new_feeders =
+            kept.all(|it| now < it.proven_at || it.heard_by.is_none_or(|(by, _)| by != node));
+        (now < proven_at || has_only_new_feeders).then_some(Lack::HasJustBegun)
+    }
+}
+
+/// A relay counts once each of its `running` feeders has said whether it hears the relay, and some feeder does.
+fn lack_of_relay(reached: &Reached, running: &BTreeSet<FeederId>) -> Option<Lack> {
+    let confirmation = &reached.confirmation.0;
+    if running.is_empty() {
+        None
+    } else if reached.frames > 0 && confirmation.awaited.iter().any(|it| running.contains(it)) {
+        Some(Lack::IsUnconfirmed)
+    } else {
+        (reached.frames == 0 || confirmation.is_lacking).then_some(Lack::ServesNone)
     }
 }
 
@@ -157,7 +171,7 @@ fn is_due_a_feeder(
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::message::member::FeederReport;
+    use nordlicht_core::message::member::{Confirmation, FeederReport};
     use nordlicht_core::{NodeInfo, Settings};
 
     use super::*;
@@ -168,6 +182,7 @@ mod tests {
     struct World {
         service: Service,
         map: ClusterMap,
+        relay: Reached,
         now: Mono,
     }
 
@@ -182,7 +197,8 @@ mod tests {
             let nodes = (0..3).map(|it| (Role::Gateway.node(it), info.clone())).collect();
             let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
             let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
-            let mut world = Self { service: Service::default(), map, now: Mono(1) };
+            let mut world =
+                Self { service: Service::default(), map, relay: Reached::default(), now: Mono(1) };
             world.place(pairs);
             world
         }
@@ -209,16 +225,16 @@ mod tests {
             self.service.on_report(self.now, Role::Gateway.node(index), &report, &self.map);
         }
 
-        fn relay_reports(&mut self, frames: u64) {
-            let mut report = Report::default();
-            report.reached.frames = frames;
-            self.service.on_report(self.now, RELAY, &report, &self.map);
+        fn relay_reports(&mut self, frames: u64, is_lacking: bool, awaited: &[FeederId]) -> Option<Lack> {
+            self.relay.frames = frames;
+            self.relay.confirmation.0 = Confirmation { is_lacking, awaited: awaited.into() };
+            self.lack(RELAY)
         }
 
         fn lack(&self, node: NodeId) -> Option<Lack> {
             self.service.lack(
                 self.now,
-                node,
+                (node, &self.relay),
                 &self.map,
                 &Roster::numbered(&vec![10; self.map.placements.len()], 1),
             )
@@ -226,19 +242,15 @@ mod tests {
     }
 
     #[test]
-    fn a_restarted_relay_counts_once_it_has_served_a_device_or_while_none_runs() {
-        let mut world = World::new(&[[0, 1]]);
-        world.relay_reports(0);
-        assert_eq!(world.lack(RELAY), None);
-        for frames in [100, 3] {
-            world.relay_reports(frames);
-            world.gateway_reports(0, 1, 50, &[]);
-            assert_eq!(world.lack(RELAY), Some(Lack::HasJustBegun));
-            world.now = world.now + WELCOMES_ARE_MISSED;
-            world.gateway_reports(0, 1, 50, &[]);
-            assert_eq!(world.lack(RELAY), None);
-        }
-        world.relay_reports(0);
+    fn a_restarted_relay_counts_once_its_running_feeders_have_confirmed_it_or_while_none_runs() {
+        let mut world = World::new(&[[0, 1], [1, 0]]);
+        assert_eq!(world.relay_reports(0, true, &[0, 1]), None);
+        world.gateway_reports(0, 1, 50, &[]);
+        assert_eq!(world.relay_reports(9, true, &[0, 1]), Some(Lack::IsUnconfirmed));
+        assert_eq!(world.relay_reports(9, false, &[0]), Some(Lack::IsUnconfirmed));
+        assert_eq!(world.relay_reports(9, false, &[1]), None, "that feeder's devices are off");
+        assert_eq!(world.relay_reports(9, true, &[]), Some(Lack::ServesNone), "all have complained");
+        world.relay_reports(0, true, &[0, 1]);
         assert_eq!([RELAY, Role::Relay.node(2)].map(|it| world.lack(it)), [Some(Lack::ServesNone), None]);
         world.now = world.now + RUNS_FOR;
         assert_eq!(world.lack(RELAY), None);

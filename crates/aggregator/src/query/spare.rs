@@ -109,10 +109,15 @@ impl View {
         } else if report.is_starting || node.role == Role::Coordinator && !is_voting() {
             Some("is catching up")
         } else {
-            self.cluster.service.lack(self.now, node, &self.map, &self.roster).map(|lack| match lack {
-                Lack::ServesNone => "serves no device, though some run; if that lasts, check its public port",
-                Lack::HasJustBegun => "has only just begun to serve devices",
-            })
+            self.cluster.service.lack(self.now, (node, &report.reached), &self.map, &self.roster).map(
+                |lack| match lack {
+                    Lack::ServesNone => {
+                        "serves no device, though some run; if that lasts, check its public port"
+                    }
+                    Lack::HasJustBegun => "has only just begun to serve devices",
+                    Lack::IsUnconfirmed => "waits for devices to confirm that they hear it",
+                },
+            )
         }
     }
 

@@ -314,6 +314,16 @@ pub struct Reached {
     pub heard: Box<[(FeederId, u32)]>,
     /// A controller fills only this.
     pub obstacles: Trailer<Obstacles>,
+    pub confirmation: Trailer<Confirmation>,
+}
+
+/// Whether a relay's devices have confirmed its welcomes, since its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// None has.
+    pub is_lacking: bool,
+    /// The feeders whose devices greet, and have neither done that nor made it `unreached`.
+    pub awaited: Vec<FeederId>,
 }
 
 /// Devices of one feeder that obey no command, since they have saved a stop that is later than its arming.

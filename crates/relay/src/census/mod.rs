@@ -6,14 +6,15 @@ mod register;
 mod rolls;
 mod seat;
 mod sums;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use nordlicht_core::message::census::{Ask, CensusMessage, Covers, Entry, Oversized};
-use nordlicht_core::message::member::Reached;
-use nordlicht_core::message::packed::Packed;
+use nordlicht_core::message::member::{Confirmation, Reached};
+use nordlicht_core::message::packed::{Packed, Trailer};
 use nordlicht_core::message::words::Excerpts;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
@@ -314,6 +315,12 @@ impl Census {
         Some(Ticket { roll, number, life_s: life_s as u8 })
     }
 
+    /// Whether to prompt a device whose hello is being answered, so that it soon says whether it hears this relay.
+    pub fn chooses_witness(&mut self, now: Mono, seat: Seat, hello: &Hello, keeps_its_keys: bool) -> bool {
+        let register = self.feeders.get_mut(seat.feeder).map(|it| &mut it.register);
+        register.is_some_and(|it| it.witnesses.choose(now, hello, keeps_its_keys))
+    }
+
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         let answer = match (from.role, message) {
             (Role::Controller, CensusMessage::Via { relay, message }) => CensusMessage::decode(&message)
@@ -513,7 +520,13 @@ impl Census {
         let mut unreached = Vec::from_iter(known().filter(|it| it.register.is_unreached).map(|it| it.id));
         unreached.sort_unstable();
         let slow = known().map(|it| (it.id, it.register.sums().slow_seats)).filter(|it| it.1 > 0).collect();
-        Reached { feeders: known().count() as u32, unreached, slow, ..Reached::default() }
+        let has_confirmed = |feeder: &Feeder| feeder.register.witnesses.have_confirmed;
+        let awaited = known().filter(|it| !has_confirmed(it) && !it.register.is_unreached);
+        let confirmation = Trailer(Confirmation {
+            is_lacking: !self.feeders.all.iter().any(has_confirmed),
+            awaited: awaited.map(|it| it.id).collect(),
+        });
+        Reached { feeders: known().count() as u32, unreached, slow, confirmation, ..Reached::default() }
     }
 
     /// The feeders that have devices beyond their ratings.

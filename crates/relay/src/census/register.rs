@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 
 use super::seat::{Seat, Stored, life_ms};
 use super::sums::{Sums, headroom};
+use super::witnesses::Witnesses;
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -84,6 +85,7 @@ pub struct Register {
     missing: u32,
     /// Whether most of its devices said, at the last sweep, that this relay doesn't answer them.
     pub is_unreached: bool,
+    pub witnesses: Witnesses,
 }
 
 fn has_lasted((first_s, last_s): (u32, u32)) -> bool {
@@ -111,6 +113,7 @@ impl Register {
             missing: 0,
             next_sweep: Mono(0),
             is_unreached: false,
+            witnesses: Witnesses::default(),
             is_copied: false,
         }
     }
@@ -205,6 +208,7 @@ impl Register {
             // The other relay has yet to learn of the move, and has given a ticket for this claim.
             (former_claim, entry.is_joining, is_copied) = (entry.claim.take(), false, false);
         }
+        self.witnesses.on_hello(self.rank, &entry);
         if self.seats.len() <= entry.seat as usize {
             self.make_room(entry.seat);
         }
