@@ -28,7 +28,7 @@ pub enum Caveat {
 }
 
 impl Caveat {
-    fn word(self) -> &'static str {
+    pub fn word(self) -> &'static str {
         match self {
             Self::NotFinal => "not_final",
             Self::Stale => "stale",

@@ -16,7 +16,7 @@ use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
 use crate::table::{self, Table};
-use crate::{commands, history, prequalify, products, readings, report};
+use crate::{commands, follow, history, prequalify, products, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,6 +31,9 @@ pub enum Command {
 
 #[derive(clap::Subcommand)]
 pub enum Export {
+    /// Every acked reading, or every revision of a window, once and as it comes
+    #[command(long_flag = "follow")]
+    Follow(follow::Options),
     /// Every saved reading, once
     Readings(Options),
     /// The published windows, with their coverage
@@ -79,6 +82,7 @@ impl Command {
             Self::Report(options) => return options.run().map(|()| ExitCode::SUCCESS),
         };
         match export {
+            Export::Follow(options) => options.run(),
             Export::Readings(options) => {
                 options.export("readings", table::READINGS, Step::Window, readings::export)
             }

@@ -37,14 +37,14 @@ pub fn encode<T>(table: Table<T>, records: &[T], caveats: Option<&str>) -> Resul
 
 /// Formats a second only when it differs from the last one.
 #[derive(Default)]
-struct Clock {
+pub struct Clock {
     second: Option<u64>,
     /// Up to and including the decimal point.
     text: String,
 }
 
 impl Clock {
-    fn write(&mut self, ms: u64, out: &mut Vec<u8>) {
+    pub fn write(&mut self, ms: u64, out: &mut Vec<u8>) {
         if self.second.replace(ms / 1000) != Some(ms / 1000) {
             self.text = moment::text(ms);
             self.text.truncate(self.text.len() - "000Z".len());

@@ -7,6 +7,7 @@ mod caveats;
 pub mod cli;
 mod commands;
 mod csv;
+mod follow;
 mod history;
 mod omissions;
 mod output;

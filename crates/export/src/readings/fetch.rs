@@ -84,7 +84,7 @@ fn holders(client: &Client, feeders: &[FeederId], windows: &Range<Window>) -> Re
 }
 
 /// The counted readings, and the late ones.
-fn union(
+pub fn union(
     client: &Client,
     gateways: &[u16],
     feeders: &[FeederId],

@@ -1,7 +1,7 @@
 //! Exporting readings. The gateways' blocks come through an aggregator unchanged, and are decoded here.
 
 mod check;
-mod fetch;
+pub mod fetch;
 mod plan;
 
 use std::ops::Range;

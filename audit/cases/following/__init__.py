@@ -1,0 +1,1 @@
+"""`export --follow` delivers each acked reading and each revision once, or says why not."""

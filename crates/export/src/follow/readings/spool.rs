@@ -1,0 +1,212 @@
+//! The follower's own log of the readings that may still come again. It is the gateways' store, so it holds each once.
+//!
+//! What it has is delivered, or will be. So it is the cursor: no place in a gateway's log has to outlast a crash.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Condvar, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use nordlicht_api::reply::Stock;
+use nordlicht_core::catalogue::LogMark;
+use nordlicht_core::disk::Disk;
+use nordlicht_core::lock;
+use nordlicht_core::message::query::Listed;
+use nordlicht_store::{Block, Reader, Sought, Span, Store, Union};
+use nordlicht_wire::{FeederId, Window};
+
+use super::seats::Seats;
+use crate::follow::cursor::Cursor;
+use crate::follow::gaps::Gaps;
+
+/// With more readings than this undelivered, nothing more is fetched. A slow reader so holds up only its follower.
+const MOST_WAITING: u64 = 16 << 20;
+/// What a block counts for at least, in that bound and the next.
+const LEAST_READINGS: u32 = 64;
+/// A row group.
+const PART_READINGS: u32 = 1 << 18;
+/// The horizon of 3 million readings a second. Beyond it the oldest are dropped, and read from the log when needed.
+const MOST_SEAT_BYTES: usize = 256 << 20;
+/// Uniting holds all blocks of the windows that it compares.
+const UNITED_AT_ONCE: usize = 64;
+const DAMAGED: &str =
+    "the cursor's log of recent readings is damaged, or is not the one that it was written with";
+const ALL_TIME: Range<Span> = Span(0)..Span(u64::MAX);
+
+pub struct Spool {
+    state: Mutex<State>,
+    has_room: Condvar,
+    /// Of the readings that windows count, and of the late ones.
+    readers: [Reader; 2],
+    /// For errors of the disk, and for damage.
+    failure: String,
+    advice: String,
+}
+
+struct State {
+    logs: [Store; 2],
+    /// Of the first log. A feeder's span is here whole or not at all.
+    seats: BTreeMap<(Span, FeederId), Seats>,
+    waiting: u64,
+    whole_before: Span,
+    gaps: Gaps,
+    now_ms: u64,
+    restored_until: u64,
+}
+
+/// What the spool has gained since the last one.
+pub struct Batch {
+    pub parts: Vec<Part>,
+    pub gaps: Gaps,
+    pub now_ms: u64,
+    pub restored_until: u64,
+}
+
+pub struct Part {
+    pub is_late: bool,
+    positions: Vec<u64>,
+}
+
+impl Spool {
+    pub fn open(disks: [Arc<dyn Disk>; 2], cursor: &Cursor, failure: String) -> Result<Self> {
+        let open = |disk| {
+            let mut log = Store::open(disk)?.with_random(u64::from_le_bytes(nordlicht_runtime::random()));
+            // The last process may have written more than it has synced.
+            log.commit()?;
+            log.trim(cursor.first_open().windows().start).map(|()| log)
+        };
+        let [counted, late] = disks.map(|disk| open(disk).context(failure.clone()));
+        let (logs, advice) = ([counted?, late?], cursor.advice());
+        let is_whole =
+            |(log, mark): (&Store, _)| LogMark::is_within(mark, &log.runs()) && log.reader().lost() == 0;
+        ensure!(logs.iter().zip(cursor.spooled).all(is_whole), "{DAMAGED}. {advice}");
+        let readers = logs.each_ref().map(Store::reader);
+        let (seats, waiting, whole_before, gaps, now_ms, restored_until) = Default::default();
+        let state = Mutex::new(State { logs, seats, waiting, whole_before, gaps, now_ms, restored_until });
+        Ok(Self { state, has_room: Condvar::new(), readers, failure, advice })
+    }
+
+    /// The readings that windows count.
+    pub fn counted(&self) -> &Reader {
+        &self.readers[0]
+    }
+
+    pub fn note(&self, stock: &Stock) {
+        let mut state = lock(&self.state);
+        (state.now_ms, state.restored_until) = (stock.time, state.restored_until.max(stock.restored_until));
+    }
+
+    /// Saves those of the blocks' readings that are new. It waits while too many are undelivered.
+    pub fn add(&self, blocks: &[Block]) -> Result<()> {
+        let is_full = |state: &mut State| state.waiting > MOST_WAITING;
+        let mut state =
+            self.has_room.wait_while(lock(&self.state), is_full).expect("no thread panics with it");
+        state.waiting += blocks.iter().map(|it| u64::from(it.readings().max(LEAST_READINGS))).sum::<u64>();
+        // After a failure the seats list readings that the log lacks. That is safe: they only send a block to be united.
+        state.add(blocks).context(self.failure.clone())
+    }
+
+    /// The same for readings that no window counts. They may have been counted ones when they were first seen.
+    pub fn add_late(&self, blocks: &[Block]) -> Result<()> {
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let (mut state, mut sought, mut union) = (lock(&self.state), Sought::default(), Union::default());
+        blocks.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
+        self.counted().find(&sought, |block| union.add(&block)).context(self.failure.clone())?;
+        let new = blocks.iter().filter_map(|block| union.add_new(block).transpose());
+        let (new, log) = (new.collect::<Result<Vec<_>, _>>()?, &mut state.logs[1]);
+        log.unite(&new).and_then(|_| log.commit()).context(self.failure.clone())
+    }
+
+    /// It has all readings before this span, but for the `gaps`.
+    pub fn close_before(&self, span: Span, gaps: Gaps) {
+        let mut state = lock(&self.state);
+        state.whole_before = span;
+        state.gaps.join(gaps);
+    }
+
+    /// Moves the `cursor` past all that it returns.
+    pub fn take(&self, cursor: &mut Cursor) -> Result<Batch> {
+        let mut state = lock(&self.state);
+        let marks = state.logs.each_ref().map(Store::mark);
+        let (gaps, now_ms, restored_until) =
+            (std::mem::take(&mut state.gaps), state.now_ms, state.restored_until);
+        cursor.close_before(state.whole_before);
+        state.waiting = 0;
+        state.bound_seats();
+        drop(state);
+        self.has_room.notify_all();
+
+        let mut parts = Vec::new();
+        for (log, reader) in self.readers.iter().enumerate() {
+            let (from, end) = (cursor.spooled[log].position, marks[log].position);
+            let listing = reader.list(&[], ALL_TIME, from, usize::MAX).context(self.failure.clone())?;
+            let mut room = 0;
+            for Listed { position, readings, .. } in listing.blocks.into_iter().filter(|it| it.position < end)
+            {
+                if room < readings.max(LEAST_READINGS) {
+                    parts.push(Part { is_late: log == 1, positions: Vec::new() });
+                    room = PART_READINGS;
+                }
+                room = room.saturating_sub(readings.max(LEAST_READINGS));
+                parts.last_mut().expect("just made").positions.push(position);
+            }
+            // Otherwise the readings of a damaged block would be fetched again, and be delivered twice.
+            ensure!(reader.lost() == 0, "{DAMAGED}. {}", self.advice);
+        }
+        cursor.spooled = marks;
+        Ok(Batch { parts, gaps, now_ms, restored_until })
+    }
+
+    pub fn read(&self, Part { is_late, positions }: &Part) -> Result<Vec<Block>> {
+        let blocks = self.readers[usize::from(*is_late)].pick(positions, usize::MAX);
+        let blocks = blocks.context(self.failure.clone())?;
+        ensure!(blocks.len() == positions.len(), "{DAMAGED}. {}", self.advice);
+        Ok(blocks)
+    }
+
+    /// Forgets the spans before this one, and takes nothing more of them. The saved cursor must be done with them.
+    pub fn trim(&self, before: Span, now: Window) -> Result<()> {
+        let mut state = lock(&self.state);
+        state.seats = state.seats.split_off(&(before, 0));
+        let trim = |log: &mut Store| log.trim(before.windows().start).and_then(|()| log.maintain(now));
+        state.logs.iter_mut().try_for_each(trim).context(self.failure.clone())
+    }
+}
+
+impl State {
+    fn add(&mut self, blocks: &[Block]) -> io::Result<()> {
+        let (log, key) = (&mut self.logs[0], |block: &Block| (block.span(), block.feeder()));
+        // A search finds only what is committed, and an earlier commit may have failed.
+        log.commit()?;
+        let (mut sought, mut found) = (Sought::default(), BTreeMap::<_, Seats>::new());
+        for block in blocks.iter().filter(|block| !self.seats.contains_key(&key(block))) {
+            sought.add(block.feeder(), block.span().windows());
+        }
+        log.reader().find(&sought, |block| _ = found.entry(key(&block)).or_default().take(&block))?;
+        self.seats.extend(found);
+
+        let mut overlapping = Vec::new();
+        for block in blocks {
+            match self.seats.entry(key(block)).or_default().take(block) {
+                true => log.append(block.clone()),
+                false => overlapping.push(block.clone()),
+            }
+        }
+        overlapping.sort_by_key(key);
+        overlapping.chunks(UNITED_AT_ONCE).try_for_each(|blocks| log.unite(blocks).map(drop))?;
+        log.commit()
+    }
+
+    fn bound_seats(&mut self) {
+        let mut bytes: usize = self.seats.values().map(Seats::bytes).sum();
+        while bytes > MOST_SEAT_BYTES {
+            bytes -= self.seats.pop_first().map_or(bytes, |(_, seats)| seats.bytes());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

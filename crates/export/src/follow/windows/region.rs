@@ -1,0 +1,200 @@
+//! What has been delivered of one region's windows, and which of them are to be read.
+//!
+//! A span is *open* until all its windows are final, or never will be. Then it is closed, and its marks are forgotten.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use nordlicht_api::reply::{Aggregate, GapCause, StaleCause, WindowPage};
+use nordlicht_core::ranges::{contains, merged, without};
+use nordlicht_store::Span;
+use nordlicht_wire::{RegionId, Window};
+use rustc_hash::FxHashMap;
+
+use crate::follow::gaps::{Cause, Gaps};
+use crate::table;
+
+const ALL_WINDOWS: u64 = (1 << Span::WINDOWS) - 1;
+/// The newest windows are read first, and in one request, since each may have been revised.
+const RECENT_WINDOWS: u64 = 100;
+const OLDER_RANGES_AT_ONCE: usize = 4;
+
+type Times = Vec<(Window, Window)>;
+/// For each window of a span, the [`mark`] of its last row, or 0.
+pub type Marks = [u32; Span::WINDOWS as usize];
+
+#[derive(Default)]
+pub struct News {
+    pub rows: Vec<table::Window>,
+    pub gaps: Gaps,
+}
+
+#[derive(Default)]
+pub struct Region {
+    pub open: BTreeMap<Span, Open>,
+    pub closed: Vec<(Span, Span)>,
+    /// What the journal lacks.
+    pub changed: BTreeSet<(Span, u16)>,
+    pub has_closed: bool,
+    unread: Times,
+    /// The windows that have been current.
+    reached: Range<Window>,
+}
+
+#[derive(Default)]
+pub struct Open {
+    /// By feeder, or by region.
+    pub marks: FxHashMap<u16, Marks>,
+    /// A bit for each window that needs no further row. After a start they are found again.
+    done: u64,
+}
+
+/// A window gets a new row when this rises.
+fn mark(window: &Aggregate) -> u32 {
+    let revision = window.revision.min(1 << 29) as u32;
+    u32::from(window.is_final) << 31 | (revision + 1) << 1 | u32::from(!window.stale)
+}
+
+fn place(window: Window) -> usize {
+    (window.0 % Span::WINDOWS) as usize
+}
+
+impl Region {
+    /// These `windows` are followed, and have settled.
+    pub fn reach(&mut self, windows: Range<Window>) {
+        let new = self.reached.end.max(windows.start)..windows.end;
+        self.reached = windows.start..self.reached.end.max(windows.end);
+        self.doubt(new);
+    }
+
+    /// These windows may have changed.
+    pub fn doubt(&mut self, windows: Range<Window>) {
+        let (from, to) = (windows.start.max(self.reached.start), windows.end.min(self.reached.end));
+        if from < to {
+            let closed =
+                Times::from_iter(self.closed.iter().map(|it| (it.0.windows().start, it.1.windows().start)));
+            self.unread = without(&merged(self.unread.iter().copied().chain([(from, to)])), &closed);
+        }
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// What to read next: the recent windows, and then about so many of the oldest.
+    pub fn unread(&self, mut most: u64) -> Vec<Range<Window>> {
+        let recent = self.reached.end.minus(RECENT_WINDOWS);
+        let newest = self.unread.iter().find(|(_, to)| *to > recent).zip(self.unread.last());
+        let mut ranges = Vec::from_iter(newest.map(|(first, last)| first.0.max(recent)..last.1));
+        most = most.max(Span::WINDOWS);
+        for &(from, to) in self.unread.iter().filter(|(from, _)| *from < recent).take(OLDER_RANGES_AT_ONCE) {
+            let to = to.min(recent).min(from.plus(most));
+            ranges.extend(Some(from..to).filter(|range| !range.is_empty()));
+            most -= to.0 - from.0;
+        }
+        ranges
+    }
+
+    pub fn on_read(&mut self, range: Range<Window>) {
+        // One without a row so far is looked at again like any other.
+        for span in (Span::of(range.start).0..=Span::of(range.end.minus(1)).0).map(Span) {
+            if !self.is_closed(span) {
+                self.open.entry(span).or_default();
+            }
+        }
+        self.unread = without(&self.unread, &[(range.start, range.end)]);
+    }
+
+    /// Takes a page of the region's `ids`. Nothing before `first` is delivered, and nothing from `settled` on is closed.
+    pub fn on_page(
+        &mut self,
+        (region, ids): (RegionId, &[u16]),
+        mut page: WindowPage,
+        (first, settled): (Window, Span),
+        has_lost: impl Fn(&Range<Window>) -> bool,
+        news: &mut News,
+    ) {
+        page.windows.retain(|window| ids.binary_search(&window.id).is_ok());
+        for rows in page.windows.chunk_by(|a, b| a.window_start == b.window_start) {
+            let (window, span) = (rows[0].window(), Span::of(rows[0].window()));
+            if self.is_closed(span) {
+                continue;
+            }
+            let open = self.open.entry(span).or_default();
+            for row in rows.iter().filter(|_| window >= first) {
+                let delivered = &mut open.marks.entry(row.id).or_insert([0; _])[place(window)];
+                if mark(row) > *delivered {
+                    *delivered = mark(row);
+                    self.changed.insert((span, row.id));
+                    news.rows.push(table::Window { aggregate: *row, region });
+                }
+            }
+            // A loss keeps all windows of its region and time from becoming final.
+            let is_lost = |row: &&Aggregate| row.stale_cause == Some(StaleCause::Lost);
+            let is_done = rows.iter().all(|row| row.is_final)
+                || has_lost(&span.windows()) && rows.iter().all(|row| !row.stale || is_lost(&row));
+            if is_done && span < settled {
+                let lost = rows.iter().filter(is_lost).map(|row| row.id);
+                self.finish(window, lost.map(|id| (Cause::Lost, id)), news);
+            }
+        }
+        for gap in page.gaps.iter().filter(|gap| gap.region == region) {
+            for window in (Window::of_ms(gap.from).0..Window::of_ms(gap.to).0).map(Window) {
+                let span = Span::of(window);
+                let cause = match gap.cause {
+                    _ if span >= settled || self.is_closed(span) => continue,
+                    GapCause::Off => None,
+                    GapCause::Deleted => Some(Cause::Expired),
+                    GapCause::Unknown if has_lost(&span.windows()) => Some(Cause::Lost),
+                    GapCause::Unknown => continue,
+                };
+                self.finish(window, ids.iter().filter_map(|id| Some((cause?, *id))), news);
+            }
+        }
+    }
+
+    fn is_closed(&self, span: Span) -> bool {
+        contains(&self.closed, &(span..span.next()))
+    }
+
+    /// The window of an open span needs no further row, and some `lack` their last.
+    fn finish(&mut self, window: Window, lack: impl Iterator<Item = (Cause, u16)>, news: &mut News) {
+        let (span, bit) = (Span::of(window), 1 << place(window));
+        let done = &mut self.open.entry(span).or_default().done;
+        if *done & bit == 0 {
+            lack.for_each(|(cause, id)| news.gaps.add(cause, id, window..window.plus(1)));
+        }
+        *done |= bit;
+        if *done == ALL_WINDOWS {
+            self.open.remove(&span);
+            self.closed = merged(self.closed.iter().copied().chain([(span, span.next())]));
+            self.has_closed = true;
+        }
+    }
+
+    /// The times before `settled` that have been read, and are open.
+    pub fn awaiting_final(&self, settled: Span) -> Vec<Range<Window>> {
+        let spans = self.open.range(..settled).map(|(span, _)| (span.windows().start, span.windows().end));
+        without(&merged(spans), &self.unread).into_iter().map(|(from, to)| from..to).collect()
+    }
+
+    /// Takes the region's minutes of a time that awaits being final. They are a three-hundredth of its windows.
+    pub fn on_minutes(&mut self, page: &WindowPage, has_lost: impl Fn(&Range<Window>) -> bool) {
+        let minutes = page.windows.iter().map(|it| (it.window_start, it.window_end, it.is_final));
+        let gaps = page.gaps.iter().map(|it| (it.from, it.to, it.cause != GapCause::Unknown));
+        for (from, to, is_done) in minutes.chain(gaps) {
+            let windows = Window::of_ms(from)..Window::of_ms(to);
+            if is_done || has_lost(&windows) {
+                self.doubt(windows);
+            }
+        }
+    }
+
+    /// The first span from `start` on that is not closed.
+    pub fn first_open(&self, start: Span) -> Span {
+        self.closed.iter().find(|(from, to)| (*from..*to).contains(&start)).map_or(start, |(_, to)| *to)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,111 @@
+use nordlicht_api::reply::Gap;
+use rand::prelude::*;
+
+use super::*;
+use crate::follow::cursor::Cursor;
+use crate::follow::outlet::Destination;
+use crate::follow::windows::journal::Journal;
+
+const IDS: [u16; 2] = [3, 8];
+const END: Window = Window(400);
+
+fn aggregate(id: u16, window: u64) -> Aggregate {
+    let window = Window(window);
+    Aggregate { id, window_start: window.start_ms(), window_end: window.end_ms(), ..Aggregate::default() }
+}
+
+fn page(all: &[Aggregate], range: &Range<Window>) -> WindowPage {
+    let windows = all.iter().filter(|it| range.contains(&it.window())).copied().collect();
+    WindowPage { windows, ..WindowPage::default() }
+}
+
+#[test]
+fn each_revision_is_delivered_at_most_once_and_the_final_one_for_sure_across_crashes() {
+    for seed in 0..20 {
+        let (random, folder) = (&mut StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let mut cursor = Cursor::new(1, "windows".into(), Destination::Files, Window(7).start_ms());
+        let mut all = Vec::from_iter((0..END.0).flat_map(|window| IDS.map(|id| aggregate(id, window))));
+        let (mut journal, mut regions) = Journal::open(folder.path(), &cursor).unwrap();
+        let mut delivered = BTreeMap::<_, Vec<Aggregate>>::new();
+        for step in 0..60 {
+            let (region, mut news) = (regions.entry(0).or_default(), News::default());
+            let (current, settled) = (Window(step * 20).min(END), Span::of(Window(step * 20).minus(200)));
+            region.reach(cursor.first_open().windows().start..current);
+            for window in all.iter_mut().filter(|it| !it.is_final && random.random_bool(0.05)) {
+                (window.revision, window.stale) = (window.revision + step % 2, step % 3 == 0);
+                region.doubt(window.window()..window.window().plus(1));
+            }
+            // Spans become final out of order.
+            let closing = Span(if step < 40 { random.random_range(0..16) } else { step - 40 });
+            for window in all.iter_mut().filter(|it| Span::of(it.window()) == closing && closing < settled) {
+                (window.is_final, window.stale) = (true, false);
+            }
+            for range in region.unread(100) {
+                region.on_page((0, &IDS), page(&all, &range), (Window(7), settled), |_| false, &mut news);
+                region.on_read(range);
+            }
+            for range in region.awaiting_final(settled) {
+                region.on_minutes(&page(&all, &range), |_| false);
+            }
+            let first_open = region.first_open(cursor.first_open());
+            let mark = journal.write(&mut regions).unwrap();
+            let has_crashed = step < 40 && random.random_bool(0.2);
+            if !has_crashed || random.random() {
+                cursor.journal = mark;
+                cursor.close_before(first_open);
+                for table::Window { aggregate, .. } in news.rows {
+                    delivered.entry((aggregate.window_start, aggregate.id)).or_default().push(aggregate);
+                }
+            }
+            if has_crashed {
+                (journal, regions) = Journal::open(folder.path(), &cursor).unwrap();
+            }
+        }
+        assert_eq!(cursor.first_open(), Span::of(END), "seed {seed}");
+        assert!(regions[&0].open.is_empty(), "seed {seed}");
+        assert!(delivered.values().filter_map(|rows| rows.last()).eq(&all[2 * 7..]), "seed {seed}");
+        let rank = |it: &Aggregate| (it.is_final, it.revision, !it.stale);
+        assert!(delivered.values().all(|rows| rows.is_sorted_by(|a, b| rank(a) < rank(b))), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_time_that_is_lost_or_deleted_is_reported_and_closed_and_one_that_is_unknown_stays_open() {
+    let (mut region, mut news, mut expected) = (Region::default(), News::default(), Gaps::default());
+    let lost =
+        |window| Aggregate { stale: true, stale_cause: Some(StaleCause::Lost), ..aggregate(8, window) };
+    let windows = (0..50).flat_map(|window| [aggregate(3, window), lost(window)]).collect();
+    let causes = [GapCause::Deleted, GapCause::Off, GapCause::Unknown, GapCause::Off];
+    let gap =
+        |(span, cause): (u64, _)| Gap { region: 0, from: span * 10_000, to: (span + 1) * 10_000, cause };
+    let page = WindowPage { windows, next: None, gaps: (1..).zip(causes).map(gap).collect() };
+    region.on_page((0, &IDS), page, (Window(0), Span(4)), |windows| windows.start < Window(50), &mut news);
+
+    expected.add(Cause::Lost, 8, Window(0)..Window(50));
+    IDS.into_iter().for_each(|id| expected.add(Cause::Expired, id, Window(50)..Window(100)));
+    assert_eq!((news.gaps, news.rows.len(), region.closed), (expected, 100, vec![(Span(0), Span(3))]));
+}
+
+#[test]
+fn a_journal_is_written_anew_as_it_grows_and_refused_if_it_is_damaged() {
+    let (folder, mut cursor) =
+        (tempfile::tempdir().unwrap(), Cursor::new(1, "windows".into(), Destination::Files, 0));
+    let (mut journal, mut regions) = Journal::open(folder.path(), &cursor).unwrap();
+    let ids = Vec::from_iter(0..2000);
+    for revision in 0..30 {
+        let revised = ids.iter().filter(|id| revision == 0 || **id > 0);
+        let windows = revised.map(|id| Aggregate { revision, ..aggregate(*id, 0) }).collect();
+        let (region, page) = (regions.entry(0).or_default(), WindowPage { windows, ..WindowPage::default() });
+        region.on_page((0, &ids), page, (Window(0), Span(0)), |_| false, &mut News::default());
+        cursor.journal = journal.write(&mut regions).unwrap();
+    }
+    assert!(cursor.journal.number > 0 && cursor.journal.bytes < 2 << 20);
+    let marks = |regions: &BTreeMap<_, Region>| regions[&0].open[&Span(0)].marks.clone();
+    assert_eq!(marks(&Journal::open(folder.path(), &cursor).unwrap().1), marks(&regions));
+
+    let path = folder.path().join(format!("revisions-{}", cursor.journal.number % 2));
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[20] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert!(Journal::open(folder.path(), &cursor).err().unwrap().to_string().contains("damaged"));
+}

@@ -1,0 +1,62 @@
+# Following every reading
+
+**Problem.** No other platform could be fed. Adjoining exports of 10 s, five seconds behind, lacked 259,569 of 1,385,352 readings after one feeder's outage of 60 s, and were safe only after 18 to 28 minutes.
+The live stream never sent the last revision of 266 of 450 windows. The aim: each acked reading once, within 5 s of its ack, 2 million a second on two cores and in 1 GB, for under a fifth more work on the gateways.
+
+It is hard because nothing in the cluster is a stream. A feeder's readings are a set, in the logs of changing pairs of gateways, which die and return with empty or old disks.
+The same reading can lie in different blocks on different gateways. A log also has readings that no second disk ever got, and after half an hour it has none.
+
+Three questions have separate answers. None of the rivals below was built: their figures are estimates, for 2 million readings a second on 240 feeders.
+
+## What is new?
+
+| Option | Why not |
+|---|---|
+| Gateways push to subscribers | A queue for each reader, on the path of the acks |
+| One offset in the owner's log | After a move it means nothing. The new owner's log repeats the last 10 minutes in another order |
+| Poll the windows, and fetch those whose count has risen | Needs no change in the cluster. But one device's backlog of 3,000 readings would fetch its feeder's 5 million, and a storm means 720,000 windows a poll. Kept as the slow path |
+| Poll each gateway's count and fingerprint of each 10 s | Two gateways' marks of the present span are equal only by luck |
+| **List each log's index from a position, and fetch chosen blocks** | Chosen. 27 bytes for a block of 3,300 readings. A position counts only for the boot that gave it, and is never saved |
+
+Listing and fetching are two steps, since a new copy's refill puts 10 minutes of known blocks into its log: about 1 GB of blocks, but 7 MB of index.
+
+## What is safely saved?
+
+| Option | Why not |
+|---|---|
+| Whatever one log has | A commit that the copy never confirmed may vanish with that disk |
+| The owner says how far its log is confirmed | Commits are given up and mended later, so there is no such place. It would also touch the commit |
+| The windows' counts alone | Exact, but as dear as above |
+| **A block that two logs list** | Chosen. It is the ack's own condition, seen from outside, and needs no map. Owner and copy nearly always have the same bytes |
+
+A block that only one log lists may still be acked: the other gateway is dead, or has the readings in other blocks. After a second, the windows decide. They count a prefix of the owner's log, so the blocks that add up to exactly a window's three sums are on two disks.
+
+## What has been delivered?
+
+| Option | Why not |
+|---|---|
+| A time | Backlogs are older than it |
+| The files themselves | Users take them away, and a pipe has none |
+| A bit for each seat and slot, in a journal | 160 MB for the horizon. But two devices with one id can both be acked for one slot, and a bit can't say which was delivered. A sum of fingerprints could, by a search over 2^k choices |
+| **The delivered blocks, in the gateways' own store** | Chosen. `Store::unite` already keeps each reading once, whatever its grouping and across power cuts. The rows are the tail of that log, so the cursor is one position, which names its log. It costs 2 bytes a reading on disk for 11 minutes |
+
+So the follower is a third copy. Anything may put blocks into it, any number of times, and only the audit decides when a time is done: once it is past the horizon, its windows are not stale, and the copy has as many readings as they count.
+The same audit fetches from sealed files and the archive, so going on after a week is the code that runs every 10 s. The quick path can lose any block, and only time is lost.
+
+Uniting reads the blocks that it compares, which in a storm is the whole horizon in each round. So the bits are kept as well, in memory only, as a filter: a block that meets none is appended unread.
+
+The audit closes at the horizon, not at `final`. To wait would keep 28 minutes on disk in place of 11, and any time for as long as a dead gateway is not removed.
+The price: a reading that was never acked, and that a gateway brings back later than that, is in the final windows and not in the rows.
+
+## Files and pipes
+
+A file is synced beside the cursor, named in the cursor, and then moved into sight. A start finishes the move. The cursor lies inside the folder, so that the two are backed up, restored and deleted together, and a folder with files and no cursor is refused.
+
+A pipe's cursor could move once `write` returns, but up to 64 KiB then die with the reader. It waits until the pipe is empty. Lines go in writes of at most `PIPE_BUF`, so a kill leaves no half line.
+
+A loss doesn't stop the follower, as it does an export. A stopped follower loses more to retention than the gap that it stopped for.
+
+## Windows
+
+They use the documented contract: the regions' live stream names what has changed, and those ranges are read in postcard. The feeders' stream would be 25 MB of JSON a second for 2,400 feeders, and still need the ranges for backlogs.
+A window's last delivered revision takes 4 bytes until it is final. Spans close one by one, so a gateway that stays away keeps only its own 10 minutes open. No event says that a window is final, so the open minutes are read every 10 s.
