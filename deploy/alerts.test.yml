@@ -264,6 +264,19 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'nordlicht_region_knows_frequency{region="3"}', values: 1x119 0x120 }
+      - { series: 'nordlicht_region_knows_frequency{region="4"}', values: 0x240 }
+      - { series: 'nordlicht_region_leased{region="3"}', values: 1x240 }
+      - { series: 'nordlicht_region_leased{region="4"}', values: 1x240 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionLostFrequency"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionLostFrequency"}'
+        eval_time: 11m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionLostFrequency",alertstate="firing",region="3",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_region_not_following{region="3"}', values: 0x119 1x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="RegionNotFollowing"}', eval_time: 9m, exp_samples: [] }

@@ -47,6 +47,17 @@ groups:
           summary: "No controller holds region {{ $labels.region }}"
           runbook: docs/operate/runbook.md#regionuncontrolled
 
+      - alert: RegionLostFrequency
+        expr: >-
+          max by (region) (nordlicht_region_knows_frequency) == 0 and on (region)
+          max by (region) (max_over_time(nordlicht_region_knows_frequency[1h])) == 1 and on (region)
+          max by (region) (nordlicht_region_leased) == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Region {{ $labels.region }} gets commands, and no longer answers the frequency"
+          runbook: docs/operate/runbook.md#regionlostfrequency
+
       - alert: ReadingsLost
         expr: max(nordlicht_cluster_time_seconds - nordlicht_last_loss_timestamp_seconds) < 3600
         labels: { severity: critical }

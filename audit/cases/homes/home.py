@@ -58,3 +58,23 @@ class Home:
         path = f"/v1/devices/{20 + appliance}/readings?"
         [rows] = wait_for("readings", lambda: [self.cluster.pages(path, "readings", began, began + 1000 * seconds)], 20)
         return [row for row in rows if not row.get("carried")]
+
+
+class Alone(Home):
+    """A region that has only the agent's appliances, dealt out to so many feeders."""
+
+    def __init__(self, stage: Stage, links: list[str], delay_ms: int = 1000, feeders: int = 1, head: str = "") -> None:
+        self.cluster = cluster = Deployment.init(stage.binary, stage.folder, [len(links) // feeders] * feeders)
+        cluster.start()
+        cluster.order("default-limit", "--w-per-device", "100000", "--force")
+        self.config = stage.folder / "agent.toml"
+        with self.config.open("w") as config:
+            config.write(head)
+            for id, keys in enumerate(cluster.cli("device-keys", f"0-{len(links) - 1}").splitlines()):
+                (stage.folder / f"{id}.json").write_text(keys)
+                config.write(f'[[appliance]]\nkeys = "{id}.json"\ndelay_ms = {delay_ms}\n{links[id]}\n')
+        self.start_agent()
+
+    def start_agent(self) -> None:
+        log = (self.cluster.folder / "agent.log").open("a")
+        self.agent = subprocess.Popen([self.cluster.binary, "agent", "--config", self.config], stderr=log)

@@ -4,9 +4,11 @@ use std::env;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode};
+use std::rc::Rc;
 
 use anyhow::Result;
 use nix::sys::prctl;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nordlicht_runtime::files::folder_of;
 use nordlicht_runtime::{eprintln, println, start_logging};
 use tokio::signal::unix::{SignalKind, signal};
@@ -53,6 +55,9 @@ impl Command {
             }
             None => config::load(&options.config.expect("clap requires one of the two"))?,
         };
+        // Each appliance takes four files or five.
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         if options.probe {
             return LocalSet::new().block_on(&runtime, probe(appliances));
@@ -101,8 +106,10 @@ async fn probe(appliances: Vec<Linked>) -> Result<ExitCode> {
 async fn serve(appliances: Vec<Linked>, state: Option<&Path>) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let ((end, ending), mut agents) = (watch::channel(()), JoinSet::new());
+    let signatures = Rc::default();
     for Linked(appliance, link) in appliances {
-        let agent = Agent::boot(&appliance, state.unwrap_or(folder_of(&appliance.keys)))?;
+        let agent =
+            Agent::boot(&appliance, state.unwrap_or(folder_of(&appliance.keys)), Rc::clone(&signatures))?;
         agents.spawn_local(agent.run(link, ending.clone()));
     }
     let first = tokio::select! {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path;
+use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -16,6 +17,7 @@ use crate::config::{Appliance, Link};
 use crate::flash::{Flash, Keys, Saved};
 use crate::follower::Follower;
 use crate::port::{self, Plug, Port, Setpoint};
+use crate::signatures::Signatures;
 use crate::sunspec::{Record, Tenancy};
 use crate::uplink::Uplink;
 use crate::{mqtt, ms_between, now, sunspec};
@@ -29,6 +31,7 @@ struct Firmware {
     uplink: Uplink,
     keys: Keys,
     command_keys: CommandKeys,
+    signatures: Rc<Signatures>,
     saved: Saved,
     follower: Follower,
     verdict: Option<Result<(), Refusal>>,
@@ -64,7 +67,7 @@ impl Host for Firmware {
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {
-        self.command_keys.is_signed(command)
+        self.command_keys.has_signer(|key| self.signatures.has_signed(key, command))
     }
 
     fn key_list(&self) -> u16 {
@@ -106,13 +109,14 @@ pub struct Agent {
 
 impl Agent {
     /// Does all that can fail at a start, and sends nothing.
-    pub fn boot(appliance: &Appliance, state: &path::Path) -> Result<Self> {
+    pub fn boot(appliance: &Appliance, state: &path::Path, signatures: Rc<Signatures>) -> Result<Self> {
         let keys = Keys::load(&appliance.keys)?;
         let flash = Flash::boot(state, &keys, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())?;
         let firmware = Firmware {
             uplink: Uplink::open(&keys)?,
             command_keys: keys.command_keys(&flash.saved().key_list).context("the state is damaged")?,
             keys,
+            signatures,
             saved: flash.saved().clone(),
             follower: Follower::new(
                 appliance.delay_ms.0,
@@ -162,8 +166,8 @@ impl Agent {
             device.set_claim(now, host.follower.claim(now));
             let order = device.order(now);
             let watts = host.follower.steer(now, order.map_or(0, |it| it.activation()));
-            plug.setpoint
-                .send_replace(watts.zip(order).map(|(watts, it)| Setpoint { watts, until: it.hold_until }));
+            let setpoint = watts.zip(order).map(|(watts, it)| Setpoint { watts, until: it.hold_until });
+            plug.setpoint.send_if_modified(|last| std::mem::replace(last, setpoint) != setpoint);
 
             let (state, cause) = match (host.follower.ratings(now), order) {
                 (Err(why), _) => ("not steered", why),

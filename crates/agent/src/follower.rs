@@ -80,6 +80,7 @@ impl Follower {
     /// All that is known of a sample's age is that it was measured after the one before it.
     pub fn may_vote(&self, now: DeviceTime) -> bool {
         self.previous.is_some_and(|at| ms_between(at, now) <= FRESH_MS)
+            && self.values.is_some_and(|it| it.frequency().is_some())
     }
 
     /// A meter that refreshes unevenly counts by its longest gaps.
@@ -201,7 +202,7 @@ mod tests {
         let sample = Sample {
             class: Class::Battery,
             power_w,
-            frequency_hz: 50.0,
+            frequency_hz: Some(50.0),
             charge_percent: Some(percent),
             has_fault: false,
             ratings: Ok(Ratings::new(3000.0, 4000.0, Some(10_000.0))),
@@ -270,6 +271,19 @@ mod tests {
         assert!(!follower.may_vote(at(4000)));
         follower.on_refresh(refresh(4100, 500.0, 60.0, Some(0)));
         assert_eq!([4200, 4300].map(|ms| follower.may_vote(at(ms))), [true, false]);
+    }
+
+    #[test]
+    fn a_quick_meter_without_a_frequency_counts_as_slow_and_a_wild_frequency_is_not_taken_for_none() {
+        let mut follower = settled();
+        let mut read = |ms, frequency_hz| {
+            let mut next = refresh(ms, 500.0, 60.0, Some(0));
+            next.sample.frequency_hz = frequency_hz;
+            follower.on_refresh(next);
+            follower.take_reading(at(ms)).map(|it| (it.frequency(), follower.claim(at(ms)).meter))
+        };
+        assert_eq!([4100, 4200].map(|ms| read(ms, None)), [Some((None, Meter::Slow)); 2]);
+        assert_eq!([65.535, 5000.0, f64::NAN].map(|hertz| read(4300, Some(hertz))), [None; 3]);
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod mqtt;
 mod port;
 mod rhythm;
 mod sample;
+mod signatures;
 mod sunspec;
 mod uplink;
 

@@ -9,7 +9,8 @@ pub struct Sample {
     pub class: Class,
     /// Positive when drawn from the grid.
     pub power_w: f64,
-    pub frequency_hz: f64,
+    /// `None` if the appliance measures none.
+    pub frequency_hz: Option<f64>,
     pub charge_percent: Option<f64>,
     pub has_fault: bool,
     /// Or why it can't be steered.
@@ -54,9 +55,13 @@ impl Sample {
     pub fn values(&self) -> Option<Values> {
         let percent = self.charge_percent.or((self.class != Class::Battery).then_some(0.0))?;
         let mode = if self.has_fault { Mode::Fault } else { Mode::Scheduled };
+        let frequency_mhz = match self.frequency_hz.map(|hertz| (hertz * 1000.0).round() as u16) {
+            Some(mhz) => Values::FREQUENCY_MHZ.contains(&mhz).then_some(mhz)?,
+            None => Values::NO_FREQUENCY,
+        };
         let values = Values {
             power_w: self.power_w.round() as i32,
-            frequency_mhz: (self.frequency_hz * 1000.0).round() as u16,
+            frequency_mhz,
             state: State::new(self.class, false, (percent * 0.15).round() as u8).with_mode(mode),
             is_carried: false,
         };
@@ -70,7 +75,9 @@ impl fmt::Display for Sample {
         let way = if self.power_w > 0.0 { "drawn" } else { "fed in" };
         writeln!(out, "class      {}", self.class.name())?;
         writeln!(out, "power      {:.0} W {way}", self.power_w.abs())?;
-        writeln!(out, "frequency  {:.3} Hz", self.frequency_hz)?;
+        if let Some(hertz) = self.frequency_hz {
+            writeln!(out, "frequency  {hertz:.3} Hz")?;
+        }
         if let Some(percent) = self.charge_percent {
             writeln!(out, "charge     {percent:.1} %")?;
         }

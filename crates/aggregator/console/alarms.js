@@ -118,6 +118,12 @@ export class Alarms {
     this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
     this.#regions(status, "grave", "DISPATCH MISSED", (it) => it.dispatch_missed);
     this.#regions(status, "grave", "SCHEDULE MISSED", (it) => Boolean(it.schedule?.missed));
+    this.#regions(
+      status,
+      "warning",
+      "NO FREQUENCY RESPONSE",
+      (it) => Boolean(it.basis) && it.command_frequency_hz === null,
+    );
     this.#regions(status, "warning", "DISPATCH UNCONFIRMED", (it) => it.dispatch_unconfirmed);
     this.#regions(status, "warning", "SCHEDULE UNCONFIRMED", (it) => Boolean(it.schedule?.unconfirmed));
     this.#regions(status, "warning", "SCHEDULE NOT COVERED", (it) => Boolean(it.schedule?.next_shortfall));

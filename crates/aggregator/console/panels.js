@@ -85,7 +85,8 @@ function newestOrder(regions) {
   if (!region) return regions.some((region) => region.commands_stale) ? "order unknown" : "no order";
   const order = `now ${share(region.activation ?? 0)}`;
   if (!byLaw.length) return `${order} by hand`;
-  const cause = region.dispatch ? "with a dispatch" : `at ${region.command_frequency_hz?.toFixed(3)} Hz`;
+  const hz = region.command_frequency_hz;
+  const cause = region.dispatch ? "with a dispatch" : hz === null ? "without a frequency" : `at ${hz?.toFixed(3)} Hz`;
   return `${order} ${cause}${ordering.length > byLaw.length ? `; ${ordering.length - byLaw.length} by hand` : ""}`;
 }
 

@@ -70,7 +70,7 @@ pub struct Aggregate {
     pub is_final: bool,
     /// The number of readings counted. Of two revisions of a window, the higher one stands.
     pub revision: u64,
-    /// The exact mean of the readings, which one bad meter moves; null if there are none.
+    /// The exact mean of the readings that have a frequency, which one bad meter moves; null if there are none.
     pub frequency_hz: Option<f64>,
     /// The sum over the devices that reported, positive when drawn from the grid.
     pub power_w: f64,
@@ -88,7 +88,7 @@ pub struct Aggregate {
     /// readings list them as `late`.
     #[serde(with = "only_in_text", default)]
     pub late: bool,
-    /// Under 90% of the enrolled devices are in `median_hz`, which leaves out carried readings.
+    /// Under 90% of the enrolled devices are in `median_hz`, which leaves out carried readings and those without a frequency.
     #[serde(with = "only_in_text", default)]
     pub median_partial: bool,
     /// The exact sum of each reading's watts times the 25 ms steps that it covers.
@@ -423,7 +423,7 @@ pub struct Region {
     pub basis: Option<Basis>,
     /// False if it is disarmed or the emergency stop is set.
     pub armed: bool,
-    /// The frequency that the newest command answers. It is newer than the window.
+    /// The frequency that the newest command answers, if any. It is newer than the window.
     pub command_frequency_hz: Option<f64>,
     /// It is armed, and for a second under half of the headroom that is heard has followed a command.
     pub not_following: bool,
@@ -448,7 +448,8 @@ pub struct Region {
     /// A dispatch is in force, and too little is heard to tell whether it is met.
     #[serde(default)]
     pub dispatch_unconfirmed: bool,
-    /// Why no controller knows its frequency, so that it gets no commands. Null if one does, or if none says why.
+    /// Why no controller knows its frequency. It then gives no response, and gets commands only while slow meters report.
+    /// Null if one does, or if none says why.
     #[serde(default)]
     pub no_estimate: Option<NoEstimate>,
     /// The feeders with devices that claim more than their `largest_device_w`, and so get no orders. Empty for a viewer.
@@ -814,7 +815,9 @@ pub struct Command {
     pub boost: f64,
     #[schema(value_type = BasisSchema)]
     pub basis: Basis,
-    /// The frequency that the controller saw.
+    /// The frequency that the controller saw; null if it had too few votes, so that the command answers none.
+    #[serde(deserialize_with = "null_as_nan")]
+    #[schema(value_type = Option<f64>, required)]
     pub frequency_hz: f64,
     /// It addressed the region's feeders from this one to `last_feeder`, inclusive.
     pub first_feeder: u16,
@@ -860,6 +863,9 @@ pub struct Reading {
     pub feeder: u16,
     pub interval_ms: u8,
     pub power_w: i32,
+    /// Null if the appliance measures none.
+    #[serde(deserialize_with = "null_as_nan")]
+    #[schema(value_type = Option<f64>, required)]
     pub frequency_hz: f64,
     /// `battery`, `heat_pump`, `charger` or `solar`.
     pub class: String,

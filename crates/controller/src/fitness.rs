@@ -23,6 +23,8 @@ const HOMECOMING: Duration = Duration::from_secs(3);
 const MOST_FURTHER: Duration = Duration::from_millis(10);
 /// A standby that waits longer for a map is stale. A holder has [`SETTINGS_GRACE`], since a handover has its cost.
 const FETCHING: Duration = Duration::from_millis(140);
+/// A controller that has only readings gets this part of its points, so one that hears votes outdoes it.
+const WITHOUT_VOTES: u32 = 10;
 
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
@@ -128,7 +130,9 @@ impl Fitness {
             };
             let points = region.pairs.iter().map(worth).fold(0, u32::saturating_add);
             let reached = points > 0;
-            let sighted = region.line.is_member && region.estimator.is_sighted(time);
+            let hears_votes = region.estimator.is_sighted(time);
+            let sighted = region.line.is_member && (hears_votes || region.does_without_votes(now));
+            let points = if hears_votes { points } else { points.div_ceil(WITHOUT_VOTES) };
             let is_holder = holder.held(id, now).is_some();
             // Its points are for relays and devices that may have gone, and it may get no lease at all.
             let stale = behind_for >= if is_holder { SETTINGS_GRACE } else { FETCHING };
@@ -145,6 +149,7 @@ impl Fitness {
                 |pair: &[u16; 2]| pair.iter().any(|it| relays.contact(now, *it) == Contact::Prompt);
             let gives_way = outdone
                 && is_holder
+                && hears_votes
                 && self.coordinators == Contact::Prompt
                 && region.pairs.keys().all(is_served);
             let able = sighted && reached && (!outdone || gives_way);

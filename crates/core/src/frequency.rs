@@ -7,6 +7,7 @@
 //! then its outer half counts as infinitely far. That way no part ever counts more readings on one side of a frequency
 //! than it has that disagree with it, however often it has been merged.
 
+use nordlicht_wire::Values;
 use serde::{Deserialize, Serialize};
 
 /// Meters that are no further apart agree.
@@ -22,7 +23,7 @@ pub struct Spread {
     /// It is from the history of release 0.3, whose final medians must not change. So it is merged as it was then:
     /// an outer group lies wholly at its exact median. No message carries such a one.
     pub is_old: bool,
-    /// Carried readings have been left out, since their frequency is old.
+    /// Readings have been left out: carried ones, whose frequency is old, or those that have none.
     pub omits_carried: bool,
 }
 
@@ -52,15 +53,21 @@ impl From<Sent> for Spread {
 impl Spread {
     /// Takes the frequencies of those of so many `readings` that are not carried.
     pub fn of_new(mhz: &[u16], readings: u32) -> Self {
-        Self { omits_carried: mhz.len() < readings as usize, ..Self::of(mhz) }
+        let spread = Self::of(mhz);
+        Self { omits_carried: spread.readings() < readings.into(), ..spread }
     }
 
+    /// It leaves out [`Values::NO_FREQUENCY`].
     pub fn of(mhz: &[u16]) -> Self {
         if mhz.is_empty() {
             return Self::default();
         }
         let (least, most) =
             mhz.iter().fold((u16::MAX, 0), |(least, most), &it| (it.min(least), it.max(most)));
+        if most == Values::NO_FREQUENCY {
+            let measured = Vec::from_iter(mhz.iter().copied().filter(|it| *it != Values::NO_FREQUENCY));
+            return Self { omits_carried: true, ..Self::of(&measured) };
+        }
         // Bisection by value. Each count is a few vector instructions, and honest meters take six steps.
         let ranked = |rank: u32| {
             let (mut low, mut high) = (least, most);
@@ -223,7 +230,7 @@ mod tests {
         let spread = Spread::of(&[50_002, 45_000, 50_000, 60_000, 49_900, 45_010, 50_100, 45_020, 50_001]);
         assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000], ..Spread::default() });
         assert_eq!(Spread::merged([spread, Spread::default()]), spread);
-        assert_eq!(Spread::of(&[0, u16::MAX, u16::MAX]).counts, [1, 2, 0]);
+        assert_eq!(Spread::of(&[0, u16::MAX - 1, u16::MAX - 1]).counts, [1, 2, 0]);
         assert_eq!(Spread::of(&vec![50_000; 70_000]).counts, [0, 70_000, 0]);
         assert_eq!(Spread::merged([]).median_mhz(), None);
     }

@@ -223,6 +223,11 @@ impl Member {
         self.is_upgraded
     }
 
+    /// Whether no coordinator, aggregator or gateway has an earlier one any more, or can go back to it.
+    pub fn runs_release_0_6(&self) -> bool {
+        self.map().is_some_and(|map| map.settings.safeguards.are_logged())
+    }
+
     /// For coordinators that have no sure time.
     pub fn pass_on_device_clocks(&mut self, now: Mono, clock_report: ClockReport) {
         self.hears_devices = true;

@@ -36,6 +36,11 @@ impl Product {
     pub const ALL: [Self; 7] =
         [Self::FcrN, Self::FcrDUp, Self::FcrDDown, Self::Ffr, Self::Droop, Self::AfrrUp, Self::AfrrDown];
 
+    /// The others follow setpoints.
+    pub const fn answers_frequency(self) -> bool {
+        !matches!(self, Self::AfrrUp | Self::AfrrDown)
+    }
+
     pub const fn name(self) -> &'static str {
         ["fcr_n", "fcr_d_up", "fcr_d_down", "ffr", "droop", "afrr_up", "afrr_down"][self as usize]
     }

@@ -10,6 +10,7 @@ use crate::frequency::Spread;
 /// A window's set only grows, so of two totals for one window the one with more `readings` is the later
 /// revision, whichever gateway it comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SentTotals", into = "SentTotals")]
 pub struct Totals {
     pub readings: u32,
     /// Distinct devices.
@@ -22,8 +23,51 @@ pub struct Totals {
     /// The sum of power times the eighths of a window that each reading covers. Divide by 8 for watts.
     pub watt_eighths: i64,
     pub frequency_sum_mhz: u64,
+    /// The readings that have no frequency, and so add nothing to that sum.
+    pub without_frequency: u32,
     /// Windows that release 0.2 has counted have none: see [`Self::has_breakdown`].
     pub breakdown: Breakdown,
+}
+
+/// [`Totals`] as nodes send and store them.
+#[derive(Serialize, Deserialize)]
+struct SentTotals {
+    readings: u32,
+    devices: u32,
+    conflicts: u32,
+    /// See [`Totals::wide_eighths`].
+    wide_eighths: u64,
+    watt_eighths: i64,
+    frequency_sum_mhz: u64,
+    breakdown: Breakdown,
+}
+
+impl From<Totals> for SentTotals {
+    #[inline]
+    fn from(totals: Totals) -> Self {
+        let Totals { readings, devices, conflicts, watt_eighths, frequency_sum_mhz, breakdown, .. } = totals;
+        let wide_eighths = totals.wide_eighths();
+        Self { readings, devices, conflicts, wide_eighths, watt_eighths, frequency_sum_mhz, breakdown }
+    }
+}
+
+impl From<SentTotals> for Totals {
+    #[inline]
+    fn from(sent: SentTotals) -> Self {
+        let SentTotals { readings, devices, conflicts, watt_eighths, frequency_sum_mhz, breakdown, .. } =
+            sent;
+        let [eighths, without_frequency] = Self::split_eighths(sent.wide_eighths);
+        Self {
+            readings,
+            devices,
+            conflicts,
+            eighths,
+            watt_eighths,
+            frequency_sum_mhz,
+            without_frequency,
+            breakdown,
+        }
+    }
 }
 
 /// Readings by class, by mode and by frequency. The first class and the first mode are what the totals leave.
@@ -39,6 +83,25 @@ pub struct Breakdown {
 }
 
 impl Totals {
+    /// `eighths`, with `without_frequency` in the high half. Every format has a varint there, so totals in which all
+    /// readings have a frequency keep the bytes that older releases read and wrote.
+    #[inline]
+    pub fn wide_eighths(&self) -> u64 {
+        u64::from(self.without_frequency) << 32 | u64::from(self.eighths)
+    }
+
+    /// The reverse of [`Self::wide_eighths`].
+    #[inline]
+    pub fn split_eighths(wide: u64) -> [u32; 2] {
+        [wide as u32, (wide >> 32) as u32]
+    }
+
+    /// The readings that are in `frequency_sum_mhz`.
+    #[inline]
+    pub fn with_frequency(&self) -> u32 {
+        self.readings.saturating_sub(self.without_frequency)
+    }
+
     /// Whether the breakdown covers every reading.
     pub fn has_breakdown(&self) -> bool {
         self.breakdown.spread.omits_carried || self.breakdown.spread.readings() == u64::from(self.readings)
@@ -82,6 +145,7 @@ impl Totals {
         self.eighths = self.eighths.wrapping_add(other.eighths);
         self.watt_eighths = self.watt_eighths.wrapping_add(other.watt_eighths);
         self.frequency_sum_mhz = self.frequency_sum_mhz.wrapping_add(other.frequency_sum_mhz);
+        self.without_frequency = self.without_frequency.wrapping_add(other.without_frequency);
         let (mine, theirs) = (&mut self.breakdown, &other.breakdown);
         for index in 0..3 {
             mine.watt_eighths[index] = mine.watt_eighths[index].wrapping_add(theirs.watt_eighths[index]);
@@ -158,14 +222,18 @@ impl Counter {
     /// `mhz` has the frequency of each reading counted. Each is taken to be from a device of its own.
     pub fn totals(&self, mhz: &[u16]) -> Totals {
         let ([_, watt_eighths @ ..], [_, mode_eighths @ ..]) = (self.class_watt_eighths, self.mode_eighths);
+        let spread = Spread::of(mhz);
+        let lacking = mhz.len() as u64 - spread.readings();
         Totals {
             readings: mhz.len() as u32,
             devices: mhz.len() as u32,
             conflicts: 0,
             eighths: self.mode_eighths.iter().sum(),
             watt_eighths: self.class_watt_eighths.iter().sum(),
-            frequency_sum_mhz: mhz.iter().copied().map(u64::from).sum(),
-            breakdown: Breakdown { watt_eighths, mode_eighths, spread: Spread::of(mhz) },
+            frequency_sum_mhz: mhz.iter().copied().map(u64::from).sum::<u64>()
+                - lacking * u64::from(Values::NO_FREQUENCY),
+            without_frequency: lacking as u32,
+            breakdown: Breakdown { watt_eighths, mode_eighths, spread },
         }
     }
 
@@ -207,6 +275,17 @@ mod tests {
         assert_eq!(median(&[feeder(20, 21)]), 45_000);
         assert_eq!(median(&[feeder(4, 19), feeder(16, 0)]), 50_000);
         assert_eq!(median(&[feeder(4, 21), feeder(16, 0)]), 45_000);
+    }
+
+    #[test]
+    fn readings_without_a_frequency_count_in_all_but_its_mean_and_median() {
+        let none = Values::NO_FREQUENCY;
+        let totals = Counter::default().totals(&[none, 49_990, none, 50_000, none, 50_010, none]);
+        let twice = Totals::sum([totals; 2].into_iter());
+        assert_eq!((twice.readings, twice.with_frequency(), twice.frequency_sum_mhz), (14, 6, 300_000));
+        assert_eq!((Totals::median_mhz([twice].iter()), twice.devices_in_median()), (Some(50_000), 6));
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&twice).unwrap()), Ok(twice));
+        assert_eq!(Totals::median_mhz([Counter::default().totals(&[none])].iter()), None);
     }
 
     #[test]

@@ -31,8 +31,13 @@ impl CommandKeys {
     }
 
     pub fn is_signed(&self, command: &Command<'_>) -> bool {
+        self.has_signer(|key| command.verify(key).is_ok())
+    }
+
+    /// The same for a host of many devices, which may remember what a key has signed.
+    pub fn has_signer(&self, has_signed: impl Fn(&VerifyingKey) -> bool) -> bool {
         let count = if self.keys[0] == self.keys[1] { 1 } else { 2 };
-        let signer = self.keys[..count].iter().position(|key| command.verify(key).is_ok());
+        let signer = self.keys[..count].iter().position(has_signed);
         signer.inspect(|place| self.last_signer.store(*place, Relaxed)).is_some()
     }
 

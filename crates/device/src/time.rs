@@ -7,7 +7,7 @@ pub struct DeviceTime(pub u64);
 
 impl DeviceTime {
     #[inline]
-    pub(crate) const fn plus_ms(self, ms: u64) -> Self {
+    pub const fn plus_ms(self, ms: u64) -> Self {
         Self(self.0 + ms * 1000)
     }
 

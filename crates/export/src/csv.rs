@@ -22,6 +22,9 @@ pub fn encode<T>(table: Table<T>, records: &[T], caveats: Option<&str>) -> Resul
                 Getter::Time(get) => clock.write(get(record), &mut out),
                 Getter::Int(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
                 Getter::Long(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
+                Getter::LongOrNull(get) => {
+                    out.extend_from_slice(get(record).map_or("", |number| digits.format(number)).as_bytes())
+                }
                 Getter::Real(get) => get(record).map_or(Ok(()), |value| write!(out, "{value:?}"))?,
                 Getter::Flag(get) => out.extend_from_slice(if get(record) { b"true" } else { b"false" }),
                 Getter::WordOrNull(get) => out.extend_from_slice(get(record).unwrap_or_default().as_bytes()),

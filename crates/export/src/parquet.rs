@@ -37,6 +37,7 @@ impl Layout {
                 Getter::Time(_) => format!("required int64 {name} (TIMESTAMP(MILLIS,true));"),
                 Getter::Int(_) => format!("required int32 {name};"),
                 Getter::Long(_) => format!("required int64 {name};"),
+                Getter::LongOrNull(_) => format!("optional int64 {name};"),
                 Getter::Real(_) => format!("optional double {name};"),
                 Getter::Flag(_) => format!("required boolean {name};"),
                 Getter::Word(_) => format!("required binary {name} (STRING);"),
@@ -46,7 +47,7 @@ impl Layout {
                 Getter::Word(_) | Getter::WordOrNull(_) => {
                     properties.set_column_dictionary_enabled(name.into(), true)
                 }
-                Getter::Time(_) | Getter::Long(_) => {
+                Getter::Time(_) | Getter::Long(_) | Getter::LongOrNull(_) => {
                     properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
                 }
                 _ => properties,
@@ -83,6 +84,7 @@ impl Layout {
                     Getter::WordOrNull(get) => optional::<ByteArrayType, T>(writer, records, |record| {
                         get(record).map(|word| Bytes::from_static(word.as_bytes()).into())
                     }),
+                    Getter::LongOrNull(get) => optional::<Int64Type, T>(writer, records, get),
                     Getter::Real(get) => optional::<DoubleType, T>(writer, records, get),
                 },
             }?;

@@ -14,6 +14,7 @@ pub enum Getter<T> {
     /// Only for ids. Common readers sum a 32-bit column in 32 bits, and wrap without a word.
     Int(fn(&T) -> i32),
     Long(fn(&T) -> i64),
+    LongOrNull(fn(&T) -> Option<i64>),
     Real(fn(&T) -> Option<f64>),
     Flag(fn(&T) -> bool),
     /// One of a few words, which need no quoting.
@@ -21,7 +22,7 @@ pub enum Getter<T> {
     WordOrNull(fn(&T) -> Option<&'static str>),
 }
 
-use Getter::{Flag, Int, Long, Real, Time, Word, WordOrNull};
+use Getter::{Flag, Int, Long, LongOrNull, Real, Time, Word, WordOrNull};
 
 pub type Column<T> = (&'static str, Getter<T>);
 pub type Table<T> = &'static [Column<T>];
@@ -43,7 +44,7 @@ pub const READINGS: Table<Reading> = &[
     ("device", Long(|reading| reading.device.into())),
     ("interval_ms", Long(|reading| reading.row.interval.ms().into())),
     ("power_w", Long(|reading| reading.row.values.power_w.into())),
-    ("frequency_mhz", Long(|reading| reading.row.values.frequency_mhz.into())),
+    ("frequency_mhz", LongOrNull(|reading| reading.row.values.frequency().map(i64::from))),
     ("class", Word(|reading| reading.row.values.state.class().name())),
     ("following", Flag(|reading| reading.row.values.state.following())),
     ("charge", Long(|reading| reading.row.values.state.charge().into())),
@@ -125,7 +126,7 @@ pub const COMMANDS: Table<Command> = &[
     ("activation", Real(|command| shown(command.activation))),
     ("boost", Real(|command| shown(command.boost))),
     ("basis", Word(|command| command.basis.name())),
-    ("frequency_hz", Real(|command| Some(command.frequency_hz))),
+    ("frequency_hz", Real(|command| shown(command.frequency_hz))),
     ("first_feeder", Int(|command| command.first_feeder.into())),
     ("last_feeder", Int(|command| command.last_feeder.into())),
     ("limited_feeders", Long(|command| command.limited_feeders.into())),

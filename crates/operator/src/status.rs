@@ -250,6 +250,7 @@ fn region(region: &Region) -> String {
         (loads.at_risk > 0, "  AT RISK"),
         (loads.in_doubt > 0, "  LOAD IN DOUBT"),
         (loads.unknown > 0 || region.marked_loads.is_none() && !region.unreachable, "  LOAD UNKNOWN"),
+        (region.basis.is_some() && region.no_estimate.is_some(), "  NO FREQUENCY RESPONSE"),
         (region.held_devices > 0, "  HELD BY A STOP"),
         (region.not_following, "  NOT FOLLOWING"),
         (region.limited_feeders.len() + withheld.limited > 0, "  LIMITED"),
@@ -345,7 +346,11 @@ fn remarks(region: &Region) -> Vec<String> {
         let suspended = if region.armed { "" } else { suspended };
         format!("{:+.3} until {}{suspended}", it.activation, moment::text(it.until))
     });
+    let is_commanded = region.basis.is_some();
     let no_estimate = match region.no_estimate {
+        Some(NoEstimate::TooFewMeters) if is_commanded => {
+            "too few quick meters vote. Dispatches, setpoints and feeder limits work"
+        }
         Some(NoEstimate::TooFewMeters) => {
             "TOO FEW METERS are heard for its quorum. If the others have gone for good, `nordlicht quorum` lowers that"
         }
@@ -359,7 +364,7 @@ fn remarks(region: &Region) -> Vec<String> {
         format!("device {}{more} on feeder {}", it.device, it.feeder)
     });
     let remarks = [
-        ("NO COMMANDS: ", no_estimate.to_owned()),
+        (if is_commanded { "NO FREQUENCY RESPONSE: " } else { "NO COMMANDS: " }, no_estimate.to_owned()),
         (
             "OVERSIZED, so without orders until its units or `nordlicht largest-device` are right: ",
             some_of(oversized),

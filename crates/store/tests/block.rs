@@ -36,7 +36,13 @@ fn any_rows() -> impl Strategy<Value = Vec<Row>> {
                         interval,
                         values: Values {
                             power_w,
-                            frequency_mhz: if tame { 49_990 + frequency % 20 } else { frequency },
+                            frequency_mhz: if luck % 7 == 2 && !tame {
+                                Values::NO_FREQUENCY
+                            } else if tame {
+                                49_990 + frequency % 20
+                            } else {
+                                frequency
+                            },
                             state: State(if tame { seat as u8 } else { state }),
                             is_carried: luck % 8 == 1 && !tame,
                         },

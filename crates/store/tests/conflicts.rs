@@ -215,6 +215,15 @@ fn stored_totals_keep_their_form() {
     let (readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz) = (1, 2, 3, 4, -3, 6);
     assert_eq!(
         totals,
-        Totals { readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz, breakdown }
+        Totals {
+            readings,
+            devices,
+            conflicts,
+            eighths,
+            watt_eighths,
+            frequency_sum_mhz,
+            breakdown,
+            ..Totals::default()
+        }
     );
 }

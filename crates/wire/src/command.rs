@@ -237,6 +237,11 @@ impl<'a> Command<'a> {
         })
     }
 
+    /// What is signed, and the signature.
+    pub fn bytes(&self) -> [&'a [u8]; 2] {
+        [self.signed, self.signature]
+    }
+
     pub fn verify(&self, key: &VerifyingKey) -> Result<(), Rejected> {
         key.verify_strict(self.signed, &Signature::from_bytes(self.signature)).map_err(|_| Rejected::Forged)
     }

@@ -98,6 +98,7 @@ impl State {
 pub struct Values {
     /// Positive when drawn from the grid.
     pub power_w: i32,
+    /// Or [`Self::NO_FREQUENCY`].
     pub frequency_mhz: u16,
     pub state: State,
     /// Its meter has nothing new for this slot, and these are its last values, which still stand. They count in the
@@ -107,6 +108,8 @@ pub struct Values {
 
 impl Values {
     pub const FREQUENCY_MHZ: core::ops::RangeInclusive<u16> = 40_000..=60_000;
+    /// The appliance measures none, as most chargers. Release 0.5.1 refuses such values.
+    pub const NO_FREQUENCY: u16 = u16::MAX;
     pub const MAX_POWER_W: i32 = 1_000_000;
     /// The bits that travel flipped in carried values. Each makes its value invalid, so release 0.5.0 refuses them.
     const CARRIED: u64 = 1 << 15 | 1 << 46;
@@ -121,10 +124,15 @@ impl Values {
         Self { is_carried: true, ..self }
     }
 
+    #[inline(always)]
+    pub const fn frequency(&self) -> Option<u16> {
+        if self.frequency_mhz == Self::NO_FREQUENCY { None } else { Some(self.frequency_mhz) }
+    }
+
     /// Gateways refuse values that no home device can measure.
     #[inline]
     pub fn is_valid(&self) -> bool {
-        Self::FREQUENCY_MHZ.contains(&self.frequency_mhz)
+        (Self::FREQUENCY_MHZ.contains(&self.frequency_mhz) || self.frequency_mhz == Self::NO_FREQUENCY)
             && self.power_w.unsigned_abs() <= Self::MAX_POWER_W as u32
     }
 

@@ -50,6 +50,8 @@ pub struct Home {
     pub device: Option<Device<VecDeque<Held>>>,
     pub commands: VecDeque<Vec<u8>>,
     pub meter: Meter,
+    /// See [`Plan::voteless`].
+    pub is_voteless: bool,
     /// When it last acted on an order that was not the wrong way.
     pub right_at: Micros,
     /// When it last was not dropping a response that the true frequency calls for.
@@ -80,6 +82,7 @@ impl Home {
             device: None,
             commands: VecDeque::new(),
             meter,
+            is_voteless: false,
             right_at: 0,
             willing_at: 0,
             standing: None,
@@ -93,12 +96,13 @@ impl Home {
         (self.boots, self.clock) = (self.boots + 1, Clock::draw(&mut network.rng));
         self.standing = None;
         let id = factory_id(self.id);
+        let meter = if self.is_voteless { nordlicht_wire::Meter::Slow } else { nordlicht_wire::Meter::Quick };
         let provision = Provision {
             id,
             telemetry_key: TELEMETRY.device_key(id),
             control_key: CONTROL.device_key(id),
             has_concentrator,
-            claim: Claim { class: class(self.id), up_w: 500, down_w: 500, ..Claim::default() },
+            claim: Claim { class: class(self.id), up_w: 500, down_w: 500, meter, ..Claim::default() },
             stop: self.stop,
         };
         let now = DeviceTime(self.clock.read(network.now + network.rng.random_range(0..200 * MS)));
@@ -171,8 +175,18 @@ impl Host for Firmware<'_, '_> {
 
     fn measure(&mut self) -> Option<Values> {
         let (plan, network) = (self.around.sampling.then_some(self.around.plan)?, &mut *self.around.network);
-        if let Some((_, values)) = self.standing.filter(|(at, _)| network.now < at + SLOW_REFRESH) {
+        let is_voteless = plan.voteless.contains(&self.id);
+        let is_frozen = is_voteless && plan.frozen.contains(&network.now);
+        if let Some((_, values)) =
+            self.standing.filter(|(at, _)| network.now < at + SLOW_REFRESH || is_frozen)
+        {
             return Some(values.carried());
+        }
+        if plan.lacks_frequency(self.id) && network.now < CARRIED_FROM {
+            return None;
+        }
+        if is_voteless {
+            self.around.oracle.slow_meters_read.insert(self.feeder % crate::constants::REGIONS, network.now);
         }
         let (power_w, jitter) =
             (network.rng.random_range(-5000..5000) / 10, network.rng.random_range(-8..=8));
@@ -183,7 +197,9 @@ impl Host for Firmware<'_, '_> {
         let stuck = network.faults.contains(&Fault::Stuck(self.feeder));
         let values = Values {
             power_w,
-            frequency_mhz: if stuck {
+            frequency_mhz: if plan.lacks_frequency(self.id) {
+                Values::NO_FREQUENCY
+            } else if stuck {
                 49_500u16.saturating_add_signed(jitter)
             } else {
                 self.meter.read((network.now / MS) as i64, hz)
@@ -199,6 +215,10 @@ impl Host for Firmware<'_, '_> {
             *self.standing = Some((network.now, values));
         }
         Some(values)
+    }
+
+    fn may_vote(&self) -> bool {
+        !self.around.plan.voteless.contains(&self.id)
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {

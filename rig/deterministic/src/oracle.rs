@@ -21,6 +21,10 @@ use crate::plan::Plan;
 use crate::reached::Reached;
 use crate::twin::FIRST_TWIN;
 use crate::{MS, Micros};
+use nordlicht_core::message::control::NO_ESTIMATE;
+
+/// No command rests on an older reading of a slow meter. That is 3 s, and the errors of the clocks.
+const SLOW_FRESH: Micros = 3100 * MS;
 
 /// A feeder, window, seat and slot. A device has one reading for each.
 type Position = (FeederId, Window, SeatId, u8);
@@ -61,6 +65,8 @@ pub struct Tally {
     pub reverted: u64,
     /// Activations on a calm grid, while stuck meters were most of those heard.
     pub misled_commands: u64,
+    /// Commands that rest on slow meters' readings alone.
+    pub voteless_commands: u64,
     /// Loads in which every device had fallen silent, until the faults were over.
     pub silent_loads: u64,
     /// Those of them that had the headroom which the devices had claimed.
@@ -89,6 +95,8 @@ pub struct Oracle {
     /// Set in a story, which destroys more than one disk. The book then takes the place of the checks of readings here.
     pub book: Option<Book>,
     pub majority: usize,
+    /// When a meter of each region that doesn't vote last had a new value.
+    pub slow_meters_read: BTreeMap<RegionId, Micros>,
     /// See [`Plan::loses_time`] and [`Plan::misdates`].
     pub loses_time: bool,
     pub misdates: bool,
@@ -157,7 +165,7 @@ impl Oracle {
     /// Those of a window's stored readings that are not carried, in rising order.
     pub fn stored_frequencies(&self, feeder: FeederId, window: Window) -> Vec<u16> {
         let new = self.of_window(feeder, window).filter(|it| it.copies.exist() && !it.row.values.is_carried);
-        let mut all = Vec::from_iter(new.map(|it| it.row.values.frequency_mhz));
+        let mut all = Vec::from_iter(new.filter_map(|it| it.row.values.frequency()));
         all.sort_unstable();
         all
     }
@@ -274,6 +282,11 @@ impl Oracle {
 
     pub fn on_issued(&mut self, now: Micros, head: &CommandHead, plan: &Plan) {
         self.issued.entry((head.region, head.fence)).or_insert(now);
+        if head.estimate_mhz == NO_ESTIMATE {
+            self.tally.voteless_commands += 1;
+            let is_fresh = self.slow_meters_read.get(&head.region).is_some_and(|at| now < at + SLOW_FRESH);
+            self.require(is_fresh && head.response == 0, now, || format!("no reading bears out {head:?}"));
+        }
         let calm = [now, now.saturating_sub(ALLOWED)].iter().all(|at| plan.frequency_mhz(*at) == 50_000);
         if calm && head.response != 0 {
             self.tally.misled_commands += 1;

@@ -57,6 +57,12 @@ pub struct Plan {
     pub meters: Vec<(f64, MeterKind)>,
     /// The homes whose meters refresh only once a second. Their values are carried in between.
     pub slow: Vec<DeviceId>,
+    /// Those of them that say so, and never vote. Every other one measures no frequency at all.
+    pub voteless: Vec<DeviceId>,
+    /// While it lasts, the meters of those have nothing new, and their last values are carried on.
+    pub frozen: Range<Micros>,
+    /// What each region is dispatched from start to end.
+    pub dispatch_w: Option<i64>,
     /// The feeders that have a concentrator.
     pub bundled: Vec<FeederId>,
     /// The regions whose settings allow live batches.
@@ -459,6 +465,9 @@ impl Plan {
             steps: vec![(0, 50_000)],
             meters: vec![(1.0, MeterKind::DEFAULT)],
             slow: Vec::new(),
+            voteless: Vec::new(),
+            frozen: 0..0,
+            dispatch_w: None,
             bundled: Vec::new(),
             faults: Vec::new(),
             healed: 0,
@@ -474,6 +483,10 @@ impl Plan {
             twins_differ_alike: false,
             batched: Vec::new(),
         }
+    }
+
+    pub fn lacks_frequency(&self, home: DeviceId) -> bool {
+        home % 2 == 1 && self.voteless.contains(&home)
     }
 
     pub fn frequency_mhz(&self, at: Micros) -> u16 {

@@ -39,7 +39,7 @@ pub struct Config {
     #[serde(deserialize_with = "class")]
     class: Class,
     power: Input,
-    frequency: Input,
+    frequency: Option<Input>,
     charge: Option<Input>,
     capacity_wh: Option<u32>,
     setpoint: Option<Output>,
@@ -97,7 +97,7 @@ impl Config {
     }
 
     fn inputs(&self) -> [Option<&Input>; 3] {
-        [Some(&self.power), Some(&self.frequency), self.charge.as_ref()]
+        [Some(&self.power), self.frequency.as_ref(), self.charge.as_ref()]
     }
 
     fn output(&self) -> Result<&Output, &'static str> {
@@ -169,7 +169,8 @@ impl Gathered {
                 warn!("a message on {} gives no `{}`, since {why}: {start:?}", message.topic, NAMES[place]);
             }
         }
-        let [Some((_, power_w)), Some((_, frequency_hz)), charge] = self.values else { return None };
+        let [Some((_, power_w)), frequency, charge] = self.values else { return None };
+        let frequency_hz = if config.frequency.is_some() { Some(frequency?.1) } else { None };
         self.values = [None, None, charge];
         let ratings = config.output().map_err(String::from).map(|it| {
             Ratings::new(it.max_draw_w.into(), it.max_feed_w.into(), config.capacity_wh.map(f64::from))
@@ -277,7 +278,7 @@ mod tests {
         let power = r#"{"ac": [{"kw": "1.5"}]}"#;
         assert_eq!(hear(0, "f", "49.0", true), None);
         assert_eq!(hear(1, "p", power, false), None, "the frequency was retained");
-        assert_eq!(hear(2, "f", "50.01", false), Some((1500.0, 50.01)));
+        assert_eq!(hear(2, "f", "50.01", false), Some((1500.0, Some(50.01))));
         assert_eq!(hear(3, "p", power, false), None, "the frequency is used up");
         assert_eq!(hear(2000, "f", "50.02", false), None, "the power is old");
         assert_eq!(hear(2001, "p", "unavailable", false), None);

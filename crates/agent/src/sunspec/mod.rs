@@ -195,7 +195,7 @@ impl<'a> Inverter<'a> {
         Sample {
             class: self.class(),
             power_w: f64::NAN,
-            frequency_hz: f64::NAN,
+            frequency_hz: None,
             charge_percent: self.map.figure(CHARGE_PERCENT).filter(|_| self.has_stored),
             has_fault: false,
             ratings: self

@@ -36,7 +36,12 @@ pub fn metered(
         return Err("its power is over twice its rating");
     }
     let power_w = if config.invert_power { power_w } else { -power_w };
-    Ok(Sample { power_w, frequency_hz, has_fault: fault.0.read(words) == Some(fault.1), ..rest })
+    Ok(Sample {
+        power_w,
+        frequency_hz: Some(frequency_hz),
+        has_fault: fault.0.read(words) == Some(fault.1),
+        ..rest
+    })
 }
 
 /// Polls between the many writes that begin and end a tenancy. They could otherwise make the meter seem silent.

@@ -45,7 +45,8 @@ fn words(cell: Totals) -> [i64; 14] {
     let [following, fault, overruling] = mode_eighths.map(i64::from);
     let ([below, near, above], [low, median, high]) =
         (spread.counts.map(i64::from), spread.mhz.map(i64::from));
-    let (following, near, eighths) = (following - 8 * all, near - all, i64::from(cell.eighths) - 8 * all);
+    let (following, near) = (following - 8 * all, near - all);
+    let eighths = cell.wide_eighths().cast_signed().wrapping_sub(8 * all);
     let low = if spread.omits_carried { low | OMITS_CARRIED } else { low };
     let (low, conflicts) = (if spread.is_old { low | OLD_SPREAD } else { low }, cell.conflicts.into());
     [
@@ -85,11 +86,13 @@ pub(super) fn restore(
     words.iter_mut().zip(differences).for_each(|(word, difference)| *word = word.wrapping_add(difference));
     let [heat_pump, charger, solar, following, median, fault, overruling, rest @ ..] = words;
     let [below, near, above, low, high, conflicts, eighths] = rest;
+    let [eighths, without_frequency] = Totals::split_eighths(eighths.wrapping_add(8 * all).cast_unsigned());
     Totals {
         readings,
         devices: before.devices.wrapping_add_signed(devices.wrapping_add(more)),
         conflicts: conflicts as u32,
-        eighths: eighths.wrapping_add(8 * all) as u32,
+        eighths,
+        without_frequency,
         watt_eighths: before.watt_eighths.wrapping_add(power),
         frequency_sum_mhz: predicted_frequency(before, readings).wrapping_add_signed(frequency),
         breakdown: Breakdown {
@@ -228,22 +231,33 @@ mod tests {
                 spread: Spread { counts, mhz, is_old, omits_carried },
             },
         );
-        let cell =
-            (any::<(u32, u32, u32, u32, i64, u64)>(), prop_oneof![Just(Breakdown::default()), breakdown])
-                .prop_map(
-                    |(
-                        (readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz),
-                        breakdown,
-                    )| Totals {
+        let cell = (
+            any::<(u32, u32, u32, u32, i64, u64, u32)>(),
+            prop_oneof![Just(Breakdown::default()), breakdown],
+        )
+            .prop_map(
+                |(
+                    (
                         readings,
                         devices,
                         conflicts,
                         eighths,
                         watt_eighths,
                         frequency_sum_mhz,
-                        breakdown,
-                    },
-                );
+                        without_frequency,
+                    ),
+                    breakdown,
+                )| Totals {
+                    readings,
+                    devices,
+                    conflicts,
+                    eighths,
+                    watt_eighths,
+                    frequency_sum_mhz,
+                    without_frequency,
+                    breakdown,
+                },
+            );
         let row = vec(cell, 0..4).prop_map(|cells| {
             let evidence = Evidence { commands: 11, guessed: 1 };
             let balance =

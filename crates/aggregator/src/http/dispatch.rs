@@ -125,6 +125,12 @@ async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome 
         return settle(&caller, id, order, Some(cause)).await;
     }
     let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
+    if capacity.lacks_frequency {
+        let cause = format!(
+            "region {region} has too few quick meters to answer the frequency, so a test would prove nothing"
+        );
+        return settle(&caller, id, order, Some(Refusal::Conflict(cause))).await;
+    }
     let ways = [(Product::FcrDDown, capacity_w), (Product::FcrDUp, capacity_w.saturating_neg())];
     let mut needed = ways.into_iter().filter(|(other, _)| *other != product);
     let checked = needed.try_for_each(|(_, watts)| free_w(&view, region, &capacity, watts, 0).map(drop));

@@ -264,6 +264,13 @@ fn of_windows(view: &View, present: Present, sight: Sight, out: &mut Families) {
         );
         if !region.commands_stale {
             of_products(&region, at, out);
+            let answers = region.command_frequency_hz.is_some();
+            out.flag(
+                "region_knows_frequency",
+                "Its commands rest on enough votes to answer the frequency.",
+                at,
+                answers,
+            );
             out.flag("region_endurance_low", "What is committed would last under 15 minutes.", at, is_low);
             out.flag(
                 "region_manual",

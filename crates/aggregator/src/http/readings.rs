@@ -381,7 +381,7 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
         feeder,
         interval_ms: row.interval.ms(),
         power_w: row.values.power_w,
-        frequency_hz: f64::from(row.values.frequency_mhz) / 1000.0,
+        frequency_hz: row.values.frequency().map_or(f64::NAN, |mhz| f64::from(mhz) / 1000.0),
         class: state.class().name().to_owned(),
         following: state.following(),
         overruling: state.mode() == Mode::Overruling,

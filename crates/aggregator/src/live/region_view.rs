@@ -317,7 +317,7 @@ impl RegionView {
     ) -> impl Iterator<Item = Aggregate> + 'a {
         groups.iter().map(move |group| {
             let (mut readings, mut devices, mut enrolled) = (0, 0, 0);
-            let (mut watt_eighths, mut frequency_sum_mhz) = (0, 0);
+            let (mut watt_eighths, mut frequency_sum_mhz, mut with_frequency) = (0, 0, 0);
             let all = &found.row.cells;
             let cells = &all[group.places.start.min(all.len())..group.places.end.min(all.len())];
             for cell in cells {
@@ -325,6 +325,7 @@ impl RegionView {
                 devices += u64::from(cell.devices);
                 watt_eighths += cell.watt_eighths;
                 frequency_sum_mhz += cell.frequency_sum_mhz;
+                with_frequency += u64::from(cell.with_frequency());
             }
             let is_counted = found.live.is_none() && found.stored == Grade::Final;
             let is_uncompared = !is_counted && self.copies.awaits_comparison(&windows);
@@ -383,7 +384,8 @@ impl RegionView {
                     .is_some_and(|it| it.has_late(&self.feeders[group.places.clone()], &windows)),
                 is_final: least == Certainty::Final,
                 revision: readings,
-                frequency_hz: (readings > 0).then(|| frequency_sum_mhz as f64 / (readings * 1000) as f64),
+                frequency_hz: (with_frequency > 0)
+                    .then(|| frequency_sum_mhz as f64 / (with_frequency * 1000) as f64),
                 power_w: watt_eighths as f64 / (8 * (windows.end.0 - windows.start.0)) as f64,
                 devices,
                 enrolled,

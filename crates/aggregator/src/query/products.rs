@@ -16,7 +16,8 @@ const NOTICE_MS: u64 = 36 * 3_600_000;
 impl Response {
     /// None if it is unknown. A region without commands has none.
     pub fn capacity(&self) -> Option<Capacity> {
-        (!self.commands_stale).then(|| self.standing.capacity())
+        let lacks_frequency = self.command.as_ref().is_some_and(|it| it.frequency_hz.is_nan());
+        (!self.commands_stale).then(|| Capacity { lacks_frequency, ..self.standing.capacity() })
     }
 }
 
@@ -74,7 +75,8 @@ impl View {
                     > TOLERANCE * sold.towards(way)
             };
             let is_steered = response.command.as_ref().is_some_and(|it| it.basis == Basis::Droop);
-            if !is_steered || is_short(1.0) || is_short(-1.0) {
+            let is_unanswered = capacity.unanswered(&committed) != Headroom::default();
+            if !is_steered || is_unanswered || is_short(1.0) || is_short(-1.0) {
                 Verdict::Missed
             } else {
                 response.verdicts()[1]

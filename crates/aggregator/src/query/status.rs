@@ -113,14 +113,17 @@ impl View {
                 .filter(|it| it.epoch > lease.epoch.0)
                 .map_or(lease.holder.index, |it| it.controller)
         };
+        let command_frequency_hz = command.as_ref().and_then(|command| reply::shown(command.frequency_hz));
+        let no_estimate =
+            self.no_estimate(window.id).or(command.as_ref().map(|_| reply::NoEstimate::TooFewMeters));
         Region {
-            no_estimate: self.no_estimate(window.id).filter(|_| command.is_none()),
+            no_estimate: no_estimate.filter(|_| command_frequency_hz.is_none()),
             oversized: self.oversized(window.id),
             window,
             epoch: lease.map_or(0, |lease| lease.epoch.0).max(epoch),
             controller: lease.map(holder),
             activation: command.as_ref().map(|command| command.activation),
-            command_frequency_hz: command.as_ref().map(|command| command.frequency_hz),
+            command_frequency_hz,
             basis: command.map(|command| command.basis),
             armed,
             not_following: armed && not_following,

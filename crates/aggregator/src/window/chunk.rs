@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_api::reply::{ActiveProduct, Basis, Command, FeederOrder, Step, activation};
-use nordlicht_core::message::control::Issued;
+use nordlicht_core::message::control::{Issued, NO_ESTIMATE};
 use nordlicht_core::message::history::ChunkSummary;
-use nordlicht_core::products::{Activated, Product};
+use nordlicht_core::products::Activated;
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
@@ -97,8 +97,7 @@ impl Logged {
         if self.products.iter().all(|it| it.committed_w == 0) {
             return (activation(self.activation - self.dispatch), self.dispatch_w as f64);
         }
-        let responses =
-            self.products.iter().filter(|it| !matches!(it.product, Product::AfrrUp | Product::AfrrDown));
+        let responses = self.products.iter().filter(|it| it.product.answers_frequency());
         (0.0, (self.dispatch_w + responses.map(|it| it.asked_w).sum::<i64>()) as f64)
     }
 
@@ -118,7 +117,11 @@ impl Logged {
             activation: activation(self.activation),
             boost: activation(self.boost),
             basis: self.basis,
-            frequency_hz: f64::from(self.frequency_mhz) / 1000.0,
+            frequency_hz: if self.frequency_mhz == NO_ESTIMATE {
+                f64::NAN
+            } else {
+                f64::from(self.frequency_mhz) / 1000.0
+            },
             first_feeder: self.feeders.0,
             last_feeder: self.feeders.1,
             limited_feeders: self.limited_feeders,

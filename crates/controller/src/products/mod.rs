@@ -16,7 +16,7 @@ use nordlicht_wire::RegionId;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Call {
     committed: Committed,
-    frequency_mhz: u16,
+    frequency_mhz: Option<u16>,
     /// What the region's own droop asks, in thousandths of all headroom. It is 0 under a schedule.
     pub droop: i16,
     /// What to order for the products that answer the frequency, and the most that this can be on the same side.
@@ -37,17 +37,19 @@ pub struct Call {
 
 impl Call {
     /// For an armed region. It moves `state` on to `time`. `capacity` is called only under a schedule or a stream.
+    /// Without an estimate nothing answers the frequency, and FFR stays as it is.
     pub fn of(
         (settings, region): (&Settings, RegionId),
         time: ClusterTime,
-        frequency_mhz: u16,
+        estimate_mhz: Option<u16>,
         state: &mut Activations,
         capacity: impl FnOnce() -> Capacity,
     ) -> Self {
         let RegionSettings { droop, dispatch, .. } = settings.regions[usize::from(region)];
         let committed_at = |time| settings.schedules.at(region, time);
         let scheduled = committed_at(time);
-        let ffr = ffr::follow(&mut state.ffr, time, frequency_mhz, committed_at);
+        let ffr = estimate_mhz.and_then(|mhz| ffr::follow(&mut state.ffr, time, mhz, committed_at));
+        let frequency_mhz = estimate_mhz.unwrap_or(NOMINAL_MHZ);
         let asked_w = dispatch.and_then(|it| it.asked_w(time));
         let is_streamed = asked_w.is_some() && dispatch.is_some_and(Dispatch::is_streamed);
         let is_test = asked_w.is_some() && dispatch.is_some_and(|it| it.trial.is_some());
@@ -71,7 +73,7 @@ impl Call {
         }
         Self {
             committed,
-            frequency_mhz,
+            frequency_mhz: estimate_mhz,
             droop,
             response_w,
             full_response_w: if response_w < 0 { committed.response_w(u16::MAX) } else { most_up_w },
@@ -81,7 +83,7 @@ impl Call {
             withheld_w: (asked_w.unwrap_or(0) - dispatch_w.unwrap_or(0)).abs(),
             is_streamed,
             is_test,
-            recharge_w: recharge::follow(&mut state.recharge, time, frequency_mhz, &committed, &capacity),
+            recharge_w: recharge::follow(&mut state.recharge, time, estimate_mhz, &committed, &capacity),
         }
     }
 
@@ -89,10 +91,12 @@ impl Call {
     pub fn suspended(
         (settings, region): (&Settings, RegionId),
         time: ClusterTime,
-        frequency_mhz: u16,
+        estimate_mhz: Option<u16>,
         state: &mut Activations,
     ) -> Self {
-        ffr::suspend(&mut state.ffr, frequency_mhz, settings.schedules.at(region, time));
+        if let Some(mhz) = estimate_mhz {
+            ffr::suspend(&mut state.ffr, mhz, settings.schedules.at(region, time));
+        }
         state.recharge = Default::default();
         Self::default()
     }
@@ -104,7 +108,7 @@ impl Call {
 
     /// The part of a held response that answers the present frequency.
     pub fn unheld_w(&self) -> i64 {
-        self.committed.response_w(self.frequency_mhz)
+        self.committed.response_w(self.frequency_mhz.unwrap_or(NOMINAL_MHZ))
     }
 
     /// What is asked whatever the frequency, if anything is.
@@ -113,15 +117,16 @@ impl Call {
             .then(|| self.dispatch_w.unwrap_or(0) + self.recharge_w)
     }
 
-    /// For the command log.
+    /// For the command log. It leaves out the products that lack their frequency, so that none is settled as given.
     pub fn by_product(&self) -> Vec<Activated> {
         let streamed_w = self.dispatch_w.filter(|_| self.is_streamed).unwrap_or(0);
         let asked_w = |product| match product {
             Product::AfrrUp => streamed_w.max(0),
             Product::AfrrDown => streamed_w.min(0),
-            _ => self.committed.asked_w(product, self.frequency_mhz),
+            _ => self.committed.asked_w(product, self.frequency_mhz.unwrap_or(NOMINAL_MHZ)),
         };
         let others = self.committed.products().filter(|it| it.0 != Product::Ffr || self.ffr_w.is_none());
+        let others = others.filter(|it| self.frequency_mhz.is_some() || !it.0.answers_frequency());
         let others = others.map(|(product, committed_w)| Activated {
             product,
             committed_w,

@@ -6,7 +6,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::Recharge;
 use nordlicht_core::products::{Capacity, Committed, Product};
 
-/// Outside it the grid is disturbed, and recharging fades out.
+/// Outside it the grid is disturbed, and recharging fades out. So it does while nobody knows.
 const NORMAL_MHZ: RangeInclusive<u16> = 49_900..=50_100;
 /// The baseline takes this long to move all the way.
 const RAMP_S: f64 = 300.0;
@@ -18,7 +18,7 @@ const FCR_D_MIN: [f64; 2] = [20.0, 20.0];
 pub fn follow(
     state: &mut Recharge,
     time: ClusterTime,
-    frequency_mhz: u16,
+    estimate_mhz: Option<u16>,
     committed: &Committed,
     capacity: &Capacity,
 ) -> i64 {
@@ -39,7 +39,8 @@ pub fn follow(
     };
     state.way = i8::from(is_due(1, down_min, up_min)) - i8::from(is_due(-1, up_min, down_min));
 
-    let aim = if NORMAL_MHZ.contains(&frequency_mhz) { f64::from(state.way) } else { 0.0 };
+    let aim =
+        if estimate_mhz.is_some_and(|mhz| NORMAL_MHZ.contains(&mhz)) { f64::from(state.way) } else { 0.0 };
     let elapsed_us = state.at.replace(time).map_or(0, |last| time.0.saturating_sub(last.0));
     let step = elapsed_us as f64 / 1e6 / RAMP_S;
     state.share += (aim - state.share).clamp(-step, step);

@@ -36,9 +36,11 @@ impl Plant {
         let reserve = Headroom { up_w: 10 * MW, down_w: 10 * MW };
         let energy =
             Energy { up_wh: self.stored_wh as i64, down_wh: (self.size_wh - self.stored_wh) as i64, reserve };
-        let (capacity, time) =
-            (Capacity { reserve, quick_w: 10 * MW, energy }, ClusterTime(self.second * 1_000_000));
-        let call = Call::of((&self.settings, 0), time, frequency_mhz, &mut self.state, || capacity);
+        let (capacity, time) = (
+            Capacity { reserve, quick_w: 10 * MW, energy, lacks_frequency: false },
+            ClusterTime(self.second * 1_000_000),
+        );
+        let call = Call::of((&self.settings, 0), time, Some(frequency_mhz), &mut self.state, || capacity);
         self.stored_wh -= (call.response_w + call.offset_w().unwrap_or(0)) as f64 / 3600.0;
         self.second += 1;
         call
@@ -64,7 +66,7 @@ fn ffr_holds_through_the_recovery_lets_go_by_fifths_and_fires_once_for_each_even
 #[test]
 fn ffr_fires_once_through_a_suspension_a_new_sale_and_a_new_controller() {
     let mishaps: [fn(&mut Plant); 3] = [
-        |it| _ = Call::suspended((&it.settings, 0), ClusterTime(0), 49_550, &mut it.state),
+        |it| _ = Call::suspended((&it.settings, 0), ClusterTime(0), Some(49_550), &mut it.state),
         |it| {
             let sold = std::mem::take(&mut it.settings.schedules);
             it.step(49_550);
@@ -85,7 +87,7 @@ fn a_suspended_hold_has_only_its_rest_and_ends_with_its_event() {
     for (meanwhile_mhz, expected) in [(49_550, [5, 4]), (50_000, [0, 5])] {
         let mut plant = Plant::selling(&[(Product::Ffr, 5)], 1);
         plant.response_mw([49_550; 5]);
-        Call::suspended((&plant.settings, 0), ClusterTime(0), meanwhile_mhz, &mut plant.state);
+        Call::suspended((&plant.settings, 0), ClusterTime(0), Some(meanwhile_mhz), &mut plant.state);
         assert_eq!(plant.response_mw([meanwhile_mhz, 49_550]), expected);
     }
 }

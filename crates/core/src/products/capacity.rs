@@ -23,12 +23,14 @@ pub struct Energy {
 }
 
 /// What a region can give, and for how long.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Capacity {
     pub reserve: Headroom,
     /// The part of the reserve up that comes within a second.
     pub quick_w: i64,
     pub energy: Energy,
+    /// Its controller has no estimate, so the reserve serves only what doesn't answer the frequency.
+    pub lacks_frequency: bool,
 }
 
 impl Capacity {
@@ -36,7 +38,7 @@ impl Capacity {
     pub fn new(classes: [Headroom; 4], waiting_w: i64, energy: Energy) -> Self {
         let quick_w =
             (classes[Class::Battery as usize].up_w + classes[Class::Solar as usize].up_w - waiting_w).max(0);
-        Self { reserve: classes.into_iter().sum(), quick_w, energy }
+        Self { reserve: classes.into_iter().sum(), quick_w, energy, lacks_frequency: false }
     }
 
     /// What to ask of all devices, so that the quick ones give these watts. FFR can't wait for heat pumps.
@@ -60,7 +62,15 @@ impl Capacity {
         let late = (1.0 - MOST_FFR_ORDERED * self.quick_share()).max(0.0);
         let mut lacking = self.kept(committed).beyond(self.reserve);
         lacking.up_w += (late * committed.watts(Product::Ffr) as f64) as i64;
-        lacking
+        let unanswered = self.unanswered(committed);
+        Headroom { up_w: lacking.up_w.max(unanswered.up_w), down_w: lacking.down_w.max(unanswered.down_w) }
+    }
+
+    /// The part of these commitments that nothing gives, for want of a frequency.
+    pub fn unanswered(&self, committed: &Committed) -> Headroom {
+        let up_w = committed.response_w(0) + committed.watts(Product::Ffr);
+        let answering = Headroom { up_w, down_w: -committed.response_w(u16::MAX) };
+        if self.lacks_frequency { answering } else { Headroom::default() }
     }
 
     /// For how long it can give these watts. All devices give the same share of their headroom, and those with no limit

@@ -188,6 +188,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.contacts_mut().last_expired = Some(now);
     }
 
+    /// Has the device greet soon, which shows that it runs. Call it at each wake while the appliance is known to follow,
+    /// and its meter leaves longer gaps than a [`Meter::Slower`]. Its headroom then stays in the reserve between two values.
+    pub fn vouch(&mut self, now: DeviceTime) {
+        self.ask_again(now, Meter::Slower.gap_ms());
+    }
+
     /// A gateway's verdict says that the device's seat or time is out of date.
     #[cold]
     pub(super) fn ask_again(&mut self, now: DeviceTime, after_ms: u64) {

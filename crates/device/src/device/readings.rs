@@ -12,6 +12,12 @@ use crate::orders::Orders;
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
+/// Whether these values say what the frequency is now.
+#[inline(always)]
+fn shows_frequency(values: &Values) -> bool {
+    !values.is_carried && values.frequency().is_some()
+}
+
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
@@ -26,7 +32,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // Just after a boot, or after the clock was set back, the slot may have a reading.
         let is_unused = self.schedule.is_unused(slot);
         self.has_read |= is_unused;
-        if slot.leads && self.has_read && self.votes(now) && !values.is_carried && host.may_vote() {
+        if slot.leads && self.has_read && self.votes(now) && shows_frequency(&values) && host.may_vote() {
             self.vote(now, Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
         if !is_unused {
@@ -56,7 +62,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         can_follow: bool,
         mode: impl FnOnce(&Orders) -> Mode,
     ) -> (Values, bool) {
-        let is_checked = !values.is_carried && self.orders.on_sample(now, values.frequency_mhz);
+        let is_checked = shows_frequency(&values) && self.orders.on_sample(now, values.frequency_mhz);
         if values.state.mode() != Mode::Fault && can_follow {
             values.state = values.state.with_mode(mode(&self.orders));
         }

@@ -88,6 +88,7 @@ fn products_section(quarters: &[products::Row]) -> String {
         Getter::Time(get) => moment::text(get(row)),
         Getter::Int(get) => get(row).to_string(),
         Getter::Long(get) => get(row).to_string(),
+        Getter::LongOrNull(get) => get(row).map(|it| it.to_string()).unwrap_or_default(),
         Getter::Real(get) => get(row).map_or("<mark>unknown</mark>".into(), |it| format!("{it:.4}")),
         Getter::Flag(get) => get(row).to_string(),
         Getter::Word(get) => get(row).into(),

@@ -116,6 +116,7 @@ impl Gateway {
         let Some((_, roster)) = &self.view else { return };
         let (time_is_sure, has_rested) = (self.member.time_is_sure(), self.workload.has_rested());
         let (takes_carried, lane) = (self.member.is_upgraded(), self.lane_limits(time));
+        let takes_no_frequency = self.member.runs_release_0_6();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);
@@ -137,6 +138,7 @@ impl Gateway {
                     time,
                     time_is_sure,
                     takes_carried,
+                    takes_no_frequency,
                     vouched: &owned.vouched,
                     has_rested,
                     lane,

@@ -118,6 +118,7 @@ impl Gateway {
             time,
             time_is_sure: self.member.time_is_sure(),
             takes_carried: self.member.is_upgraded(),
+            takes_no_frequency: self.member.runs_release_0_6(),
             vouched: &owned.vouched,
             has_rested: true,
             lane: Limits::default(),

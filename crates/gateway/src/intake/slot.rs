@@ -45,6 +45,7 @@ pub struct Slot<'a> {
     window_ms: u64,
     known: Known,
     takes_carried: bool,
+    takes_no_frequency: bool,
     live: LiveBit,
     source: u32,
     sender: Sender,
@@ -66,7 +67,7 @@ impl Intake {
         &mut self,
         (first, known): (&ReadingHead, Known),
         (source, sender): (u32, Sender),
-        Context { time, ledger, worker, takes_carried, .. }: &mut Context<'_>,
+        Context { time, ledger, worker, takes_carried, takes_no_frequency, .. }: &mut Context<'_>,
         take: impl FnOnce(&mut Slot<'_>),
     ) -> Option<usize> {
         let (window, interval, seats) = (first.window(), first.interval, self.seat_states.len());
@@ -77,6 +78,7 @@ impl Intake {
             window_ms: window.start_ms(),
             known,
             takes_carried: *takes_carried,
+            takes_no_frequency: *takes_no_frequency,
             live: LiveBit::of(self.first, first),
             source,
             sender,
@@ -127,7 +129,9 @@ impl Slot<'_> {
         if !self.claims.is_free(seat) || seat_state.ends && self.known == Known::UsualTime {
             return false;
         }
-        if values.is_carried && !self.takes_carried {
+        if values.is_carried && !self.takes_carried
+            || values.frequency().is_none() && !self.takes_no_frequency
+        {
             return false;
         }
 

@@ -43,6 +43,7 @@ struct Bench {
     store: Store,
     vouched: Vouched,
     takes_carried: bool,
+    takes_no_frequency: bool,
 }
 
 /// Seat `n` is device `n`. Seats 0 to 9 are enrolled, 10 was revoked and 11 moved, both ten windows ago.
@@ -80,6 +81,7 @@ fn bench() -> Bench {
         port: 1,
         store,
         takes_carried: true,
+        takes_no_frequency: true,
     }
 }
 
@@ -119,6 +121,7 @@ impl Bench {
             time: ClusterTime(self.now_ms * 1000),
             time_is_sure: true,
             takes_carried: self.takes_carried,
+            takes_no_frequency: self.takes_no_frequency,
             vouched: &self.vouched,
             has_rested: self.has_rested,
             lane: intake::Limits {
@@ -208,6 +211,21 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(bench.taken(), 3, "a refusal doesn't take the slot, and older windows were enrolled");
+}
+
+#[test]
+fn a_reading_without_a_frequency_counts_once_all_are_upgraded() {
+    let (mut bench, measured) = (Bench { takes_no_frequency: false, ..bench() }, reading(0, 0));
+    let lacking =
+        Reading { values: Values { frequency_mhz: Values::NO_FREQUENCY, ..measured.values }, ..measured };
+    bench.retry(&[lacking]);
+    assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
+
+    bench.takes_no_frequency = true;
+    let [(_, ack)] = bench.retry(&[lacking])[..] else { panic!("not one ack") };
+    assert_eq!((ack.verdict, ack.fingerprint), (Verdict::Saved, lacking.print()));
+    let totals = bench.ledger.get(lacking.head.window()).unwrap().totals();
+    assert_eq!((totals.readings, totals.without_frequency, totals.frequency_sum_mhz), (1, 1, 0));
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl<'a> Plane<'a> {
         let place: u16 = input.varint()?;
         let readings = input.varint()?;
         let (watt_eighths, frequency_sum_mhz) = (input.signed()?, input.varint()?);
-        let eighths = input.varint()?;
+        let [eighths, without_frequency] = Totals::split_eighths(input.varint()?);
         let breakdown = read_breakdown(input, readings)?;
         let fingerprint = u64::from_le_bytes(input.array()?);
         let form: u32 = input.varint()?;
@@ -63,6 +63,7 @@ impl<'a> Plane<'a> {
                 eighths,
                 watt_eighths,
                 frequency_sum_mhz,
+                without_frequency,
                 breakdown,
             },
             fingerprint,
@@ -79,7 +80,8 @@ impl<'a> Plane<'a> {
             && u64::from(self.totals.eighths) <= count * 8
             && last.0 < SEATS as usize / 64
             && self.totals.watt_eighths.unsigned_abs() <= count << 34
-            && self.totals.frequency_sum_mhz <= count << 16
+            && self.totals.without_frequency <= self.totals.readings
+            && self.totals.frequency_sum_mhz <= u64::from(self.totals.with_frequency()) << 16
             && self.totals.breakdown.watt_eighths.iter().all(|sum| sum.unsigned_abs() <= count << 34)
             && self.totals.breakdown.mode_eighths.iter().copied().map(u64::from).sum::<u64>() <= count * 8;
         is_sound.then_some(last).ok_or(Damage::Malformed)
@@ -132,7 +134,7 @@ pub fn write(place: usize, totals: &Totals, fingerprint: u64, words: &[(usize, u
     varint::put(out, totals.readings.into());
     varint::put_signed(out, totals.watt_eighths);
     varint::put(out, totals.frequency_sum_mhz);
-    varint::put(out, totals.eighths.into());
+    varint::put(out, totals.wide_eighths());
     write_breakdown(&totals.breakdown, totals.readings, out);
     out.extend_from_slice(&fingerprint.to_le_bytes());
 

@@ -49,7 +49,11 @@ impl World {
         let right = Law::default().right_way(f64::from(self.plan.frequency_mhz(now)) / 1000.0);
         for home in &mut self.homes {
             let response = home.response(now);
-            if right.contains(&response) || self.network.faults.contains(&Fault::Stuck(home.feeder)) {
+            // One that measures no frequency has nothing to check a command by.
+            if right.contains(&response)
+                || self.plan.lacks_frequency(home.id)
+                || self.network.faults.contains(&Fault::Stuck(home.feeder))
+            {
                 home.right_at = now;
             }
             let lasted = now - home.right_at;

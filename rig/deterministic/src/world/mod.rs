@@ -17,7 +17,7 @@ use nordlicht_api::reply::Aggregate;
 use nordlicht_coordinator::state::{Command as Entry, Founding};
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::settings::Droop;
+use nordlicht_core::settings::{Dispatch, Droop};
 use nordlicht_core::{ClusterTime, Message, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings};
 use nordlicht_scenario::Meter;
 use nordlicht_store::Block;
@@ -87,6 +87,18 @@ impl World {
             Settings { limit_w_per_device: LIMIT_W, ..Settings::new(REGIONS, Droop::default()) },
         );
         plan.batched.iter().for_each(|region| settings.regions[usize::from(*region)].batches = true);
+        for region in &mut settings.regions {
+            region.dispatch = plan.dispatch_w.map(|power_w| Dispatch {
+                power_w,
+                earlier_w: 0,
+                from: ClusterTime(0),
+                until: ClusterTime(2 * WALL_AT_START_US),
+                ramp_s: 0,
+                reserve_w: 0,
+                streamed: None,
+                trial: None,
+            });
+        }
         let feeders = (0..).zip(sizes).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();
@@ -107,7 +119,10 @@ impl World {
             homes: feeders
                 .zip(0..)
                 .map(|(feeder, id)| {
-                    Home::new(feeder, id, Meter::drawn(&plan.meters, seed, id.into()), &mut rng)
+                    let mut home =
+                        Home::new(feeder, id, Meter::drawn(&plan.meters, seed, id.into()), &mut rng);
+                    home.is_voteless = plan.voteless.contains(&id);
+                    home
                 })
                 .collect(),
             founding: Arc::new(Founding {
@@ -438,6 +453,8 @@ impl World {
                 && shown.class_power_w == Some(it.class_watt_eighths().map(|sum| sum as f64 / 8.0).into());
             // The median is of new values alone. Devices that report faster weigh in by their first of a window.
             let measured = self.oracle.stored_frequencies(shown.id, shown.window());
+            let mean_hz = it.frequency_sum_mhz as f64 / (1000.0 * f64::from(it.with_frequency()));
+            let exact = exact && shown.frequency_hz == (it.with_frequency() > 0).then_some(mean_hz);
             let is_plain = it.eighths == 8 * it.readings && it.conflicts == 0;
             let median_mhz = shown.median_hz.map(|hz| (hz * 1000.0).round() as u16);
             let exact = exact

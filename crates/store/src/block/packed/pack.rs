@@ -4,6 +4,7 @@ use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Planes;
+use nordlicht_wire::Values;
 
 use super::series::{Coder, PLACES, Series};
 use super::table::Table;
@@ -139,8 +140,8 @@ fn totals(packer: &Packer) -> WindowTotals {
 }
 
 fn mean_mhz(totals: &Totals) -> u16 {
-    let count = u64::from(totals.readings);
-    ((totals.frequency_sum_mhz + count / 2) / count) as u16
+    let count = u64::from(totals.with_frequency());
+    (totals.frequency_sum_mhz + count / 2).checked_div(count).map_or(Values::NO_FREQUENCY, |mhz| mhz as u16)
 }
 
 fn count_crowded(series: &Series, coder: &Coder, crowded: &mut [(u32, u32)]) {
