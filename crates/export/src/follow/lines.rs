@@ -71,6 +71,9 @@ fn encode<T>(
             }
             Getter::Int(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
             Getter::Long(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
+            Getter::LongOrNull(get) => {
+                out.extend_from_slice(get(record).map_or("null", |number| digits.format(number)).as_bytes())
+            }
             Getter::Real(get) => serde_json::to_writer(&mut *out, &get(record))?,
             Getter::Flag(get) => out.extend_from_slice(if get(record) { b"true" } else { b"false" }),
             Getter::Word(get) => word(Some(get(record)), out),
