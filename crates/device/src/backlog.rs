@@ -5,7 +5,6 @@ use nordlicht_wire::{Interval, State, Values, WINDOW_MS, Window};
 use crate::DeviceTime;
 
 const STATUS_SHIFT: u32 = 61;
-const NEWEST: usize = 32;
 /// It divides a window, and 16 bits of it outlast the 10 minutes for which a reading is held.
 const SENT_STEP_MS: u32 = 20;
 
@@ -109,7 +108,6 @@ impl Held {
             let values = Values { is_carried: false, ..self.values() };
             return (self.window(), 0, values.print(self.time_ms(), Interval::Ms200));
         }
-        core::hint::cold_path();
         (self.window(), self.slot(), self.print())
     }
 
@@ -128,6 +126,7 @@ impl Held {
         u32::from(sent_steps(now).wrapping_sub(self.times as u16)) * SENT_STEP_MS
     }
 
+    #[inline]
     pub(crate) fn set_sent(&mut self, now: DeviceTime) {
         self.times = self.times & !0xFFFF | u64::from(sent_steps(now));
     }
@@ -147,6 +146,18 @@ pub trait Backlog {
     fn at_mut(&mut self, index: usize) -> &mut Held;
     fn push_newest(&mut self, held: Held);
     fn drop_oldest(&mut self);
+
+    /// Some of the readings from `index` on, at least one. A host of many devices gains from giving all that lie side by side.
+    #[inline]
+    fn run_from(&self, index: usize) -> &[Held] {
+        core::slice::from_ref(self.at(index))
+    }
+
+    /// [`Self::drop_oldest`], so many times.
+    #[inline]
+    fn drop_several(&mut self, count: usize) {
+        (0..count).for_each(|_| self.drop_oldest());
+    }
 }
 
 #[cfg(feature = "alloc")]
@@ -180,25 +191,4 @@ impl Backlog for alloc::collections::VecDeque<Held> {
     fn drop_oldest(&mut self) {
         self.pop_front();
     }
-}
-
-/// The index of the first reading taken at or after `time_ms`.
-#[inline(always)]
-pub(crate) fn first_from(backlog: &impl Backlog, time_ms: u64) -> usize {
-    let (mut low, mut high) = (0, backlog.count());
-    if high == 0 || backlog.at(0).time_ms() >= time_ms {
-        return 0;
-    }
-    if backlog.at(high - 1).time_ms() < time_ms {
-        return high;
-    }
-    // However long the backlog is, most acks are for its newest readings.
-    if high > NEWEST && backlog.at(high - NEWEST).time_ms() < time_ms {
-        low = high - NEWEST;
-    }
-    while low < high {
-        let middle = (low + high) / 2;
-        if backlog.at(middle).time_ms() < time_ms { low = middle + 1 } else { high = middle }
-    }
-    low
 }

@@ -16,6 +16,7 @@ mod command_keys;
 mod device;
 mod fallback;
 mod greeter;
+mod holding;
 mod host;
 mod orders;
 mod port_watch;

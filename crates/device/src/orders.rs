@@ -261,6 +261,13 @@ impl Orders {
     #[inline(always)]
     pub fn on_sample(&mut self, now: DeviceTime, sample_mhz: u16) -> bool {
         self.order.sample_mhz = sample_mhz;
+        let may_change =
+            self.order.held != Held::No || self.order.is_contradicted() != self.order.is_overruled;
+        may_change && self.review(now, sample_mhz)
+    }
+
+    #[cold]
+    fn review(&mut self, now: DeviceTime, sample_mhz: u16) -> bool {
         self.order.held = match self.order.held {
             same @ (Held::No | Held::Seen) => same,
             _ if sample_mhz < FALLEN_MHZ || !self.order.is_contradicted() => Held::Seen,

@@ -54,7 +54,6 @@ impl Tally {
         if interval == Interval::Ms200 {
             return Self::of(&Entry { seat, slot: 0, interval: Interval::Ms200, values });
         }
-        std::hint::cold_path();
         Self::of(&Entry { seat, slot: interval.slot(offset_ms), interval, values })
     }
 

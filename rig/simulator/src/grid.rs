@@ -140,6 +140,7 @@ impl TrueGrid {
         let (hz, mhz) = if ms >= stretch.level_from_ms && meter.kind.settling_ms() == 0 {
             (stretch.last_hz, meter.show_with(gaussian.draw(random), stretch.last_hz))
         } else {
+            std::hint::cold_path();
             self.measure_span(stretch.zone, ms, (kind, draws))
         };
         Shown { hz: hz as f32, mhz, random: random >> 12 }

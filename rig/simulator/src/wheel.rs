@@ -14,8 +14,8 @@ const CHUNK: u32 = 64;
 /// The first tick that is not before `us`, so that nothing happens early.
 #[inline(always)]
 pub const fn tick_after(us: u64) -> Tick {
-    // `div_ceil` takes three times the instructions.
-    us.saturating_sub(1) / TICK_US + 1
+    // `div_ceil` takes twice the instructions.
+    (us + (TICK_US - 1)) / TICK_US
 }
 
 /// The low bits of a tick that is less than 16 s away.

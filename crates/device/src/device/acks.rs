@@ -9,7 +9,7 @@ use core::ops::Range;
 use nordlicht_wire::{Ack, Refusal, Stretch, Summary, Verdict, Window};
 
 use super::{Contacts, Device, LOST_MS, Way};
-use crate::backlog::{Status, first_from};
+use crate::backlog::Status;
 use crate::{Backlog, DeviceTime, Event};
 
 /// After a carried reading is refused, the next waits so long.
@@ -56,8 +56,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let names = |window, slot| ack.covers(window, slot);
-        let (named, mut newest_ms) = (self.covered(ack.first..ack.end(), names), None);
+        let (names, mut newest_ms) = (|window, slot| ack.covers(window, slot), None);
+        // With the kind of ack as a constant, a reading takes half the instructions.
+        let named = match ack.dense {
+            false => self.named_by(&Ack { dense: false, ..*ack }),
+            true => self.named_by(&Ack { dense: true, ..*ack }),
+        };
         if named.fingerprint == ack.fingerprint {
             newest_ms = if ack.verdict == Verdict::Saved && named.news == named.places.end {
                 self.save_oldest(&named, note)
@@ -76,7 +80,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // Only news counts as a sign of life, so a replayed ack changes nothing.
         let Some(newest_ms) = newest_ms else { return };
         (self.last_ack, self.credit) = (now, ack.credit);
-        self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms() < newest_ms;
+        self.overtaken = self.backlog.oldest_ms() < newest_ms;
         self.set_batches(ack.allows_batches && !self.overtaken);
         if self.way == Way::Doubted {
             self.on_doubted_ack(ack);
@@ -93,19 +97,22 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         settled_ms: Option<u64>,
         note: &mut impl FnMut(Event),
     ) -> Option<u64> {
-        let covers = |window, slot| summary.covers(window, slot);
         let first = stretch.windows().start;
         let windows = first..first.plus((u32::BITS - summary.windows.leading_zeros()).into());
         let is_of_gone = settled_ms.is_some() && self.gone.is_of(stretch);
-        // Behind a lost reading lie many settled ones, whose prints would then be worked out for nothing.
-        if !is_of_gone && !self.awaits_any(windows.clone(), covers) {
-            return None;
-        }
-        let held = self.covered(windows, covers);
-        let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
-        if held.news > 0 {
-            let is_own = beyond == self.gone.of(stretch);
-            return if is_own { self.settle(now, held.places, covers, Verdict::Saved, note) } else { None };
+        let (beyond, saved) = if self.backlog.oldest_ms() >= windows.end.start_ms() {
+            (summary.fingerprint, None)
+        } else {
+            self.hold_against((stretch, windows), summary, is_of_gone)?
+        };
+        if let Some(places) = saved {
+            return self.settle(
+                now,
+                places,
+                |window, slot| summary.covers(window, slot),
+                Verdict::Saved,
+                note,
+            );
         }
         // This is how it learns of the readings from before its boot, and of any that it gave up on.
         if is_of_gone {
@@ -114,10 +121,39 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         None
     }
 
+    /// What a summary's fingerprint has beyond the held readings, and the places that it saves, if any awaits that. `None`
+    /// if it says nothing to this device.
+    #[inline(never)]
+    fn hold_against(
+        &self,
+        (stretch, windows): (Stretch, Range<Window>),
+        summary: &Summary,
+        is_of_gone: bool,
+    ) -> Option<(u32, Option<Range<usize>>)> {
+        let covers = |window, slot| summary.covers(window, slot);
+        // Behind a lost reading lie many settled ones, whose prints would then be worked out for nothing.
+        if !is_of_gone && !self.awaits_any(windows.clone(), covers) {
+            return None;
+        }
+        let held = self.covered(windows, covers);
+        let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
+        (held.news == 0 || beyond == self.gone.of(stretch))
+            .then_some((beyond, (held.news > 0).then_some(held.places)))
+    }
+
+    #[inline(always)]
+    fn named_by(&self, ack: &Ack) -> Covered {
+        self.covered(
+            ack.first..ack.end(),
+            #[inline(always)]
+            |window, slot| ack.covers(window, slot),
+        )
+    }
+
     /// Whether any covered reading of these windows has no verdict.
     #[inline(always)]
     fn awaits_any(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> bool {
-        let places = first_from(&self.backlog, windows.start.start_ms())..self.backlog.count();
+        let places = self.backlog.first_from(windows.start.start_ms())..self.backlog.count();
         let mut held = places
             .map(|index| self.backlog.at(index))
             .take_while(|held| held.time_ms() < windows.end.start_ms());
@@ -126,20 +162,26 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     #[inline(always)]
     fn covered(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> Covered {
-        let (start, end_ms) = (first_from(&self.backlog, windows.start.start_ms()), windows.end.start_ms());
+        let (start, end_ms) = (self.backlog.first_from(windows.start.start_ms()), windows.end.start_ms());
         let mut covered = Covered { places: start..start, fingerprint: 0, news: 0 };
-        for index in start..self.backlog.count() {
-            let held = self.backlog.at(index);
-            if held.time_ms() >= end_ms {
-                break;
-            }
-            let (window, slot, print) = held.place_and_print();
-            if covers(window, slot) && !held.is(Status::Refused) {
-                covered.places.end = index + 1;
-                covered.fingerprint = covered.fingerprint.wrapping_add(print);
-                covered.news += usize::from(!held.is_settled());
-            }
-        }
+        let mut next = start;
+        self.backlog.walk(
+            start..self.backlog.count(),
+            #[inline(always)]
+            |held| {
+                if held.time_ms() >= end_ms {
+                    return false;
+                }
+                next += 1;
+                let (window, slot, print) = held.place_and_print();
+                if covers(window, slot) && !held.is(Status::Refused) {
+                    covered.places.end = next;
+                    covered.fingerprint = covered.fingerprint.wrapping_add(print);
+                    covered.news += usize::from(!held.is_settled());
+                }
+                true
+            },
+        );
         covered
     }
 
@@ -149,16 +191,25 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let newest_ms = self.backlog.at(saved.news.checked_sub(1)?).time_ms();
         let stretch = Stretch::of(Window::of_ms(newest_ms));
         let mut fingerprint = self.gone.of(stretch).wrapping_add(saved.fingerprint);
-        for _ in 0..saved.news {
-            let held = *self.backlog.at(0);
-            if held.time_ms() < stretch.windows().start.start_ms() {
-                fingerprint = fingerprint.wrapping_sub(held.print());
-            }
-            self.backlog.drop_oldest();
-            note(Event::Acked(self.reading(&held)));
+        let start_ms = stretch.windows().start.start_ms();
+        if self.backlog.oldest_ms() < start_ms {
+            let earlier =
+                (0..saved.news).map(|index| self.backlog.at(index)).take_while(|it| it.time_ms() < start_ms);
+            fingerprint = earlier.fold(fingerprint, |sum, held| sum.wrapping_sub(held.print()));
         }
+        self.backlog.walk(
+            0..saved.news,
+            #[inline(always)]
+            |held| {
+                note(Event::Acked(self.reading(held)));
+                true
+            },
+        );
+        self.backlog.drop_oldest(saved.news);
         (self.gone, self.unseated) = (Gone { stretch: stretch.0 as u8, fingerprint }, false);
-        self.drop_settled();
+        if self.backlog.may_have_marks() {
+            self.drop_settled();
+        }
         Some(newest_ms)
     }
 
@@ -201,21 +252,27 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                     Status::Moved
                 }
             };
-            self.backlog.at_mut(index).mark(status);
+            self.backlog.mark(index, status);
         }
         self.drop_settled();
         newest_ms
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn drop_settled(&mut self) {
-        while self.backlog.count() > 0 && self.backlog.at(0).is_settled() {
-            let held = self.backlog.at(0);
-            let stretch = Stretch::of(held.window());
-            let print = if held.is(Status::Saved) { held.print() } else { 0 };
-            self.gone =
-                Gone { stretch: stretch.0 as u8, fingerprint: self.gone.of(stretch).wrapping_add(print) };
-            self.backlog.drop_oldest();
+        let (mut gone, mut count) = (self.gone, 0);
+        self.backlog.walk(0..self.backlog.count(), |held| {
+            if held.is_settled() {
+                let stretch = Stretch::of(held.window());
+                let print = if held.is(Status::Saved) { held.print() } else { 0 };
+                gone = Gone { stretch: stretch.0 as u8, fingerprint: gone.of(stretch).wrapping_add(print) };
+                count += 1;
+            }
+            held.is_settled()
+        });
+        if count > 0 {
+            self.gone = gone;
+            self.backlog.drop_oldest(count);
         }
     }
 }

@@ -80,7 +80,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let end = self.backlog.count();
         let mut next = end.saturating_sub(core::mem::take(&mut self.batcher.unsent).into());
         for index in next..end {
-            self.backlog.at_mut(index).set_sent(now);
+            self.backlog.set_sent(index, now);
             self.contacts_mut().last_batched = Some(Gist::of(self.backlog.at(index)));
         }
         let (path, key) = (self.to_gateway(&self.contacts().owner), &self.telemetry_key);

@@ -8,7 +8,7 @@ use core::borrow::BorrowMut;
 use nordlicht_wire::{Ack, Servers, WINDOW_MS, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
-use crate::backlog::{Status, first_from};
+use crate::backlog::Status;
 use crate::{Backlog, DeviceTime, Host, Path};
 
 /// A shorter silence may be a gateway's failover, which needs no trials.
@@ -98,7 +98,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[cold]
     pub(super) fn on_doubted_ack(&mut self, ack: &Ack) {
         let Trials { reading_ms, .. } = self.contacts().trials;
-        let place = first_from(&self.backlog, reading_ms);
+        let place = self.backlog.first_from(reading_ms);
         let trial = (place < self.backlog.count()).then(|| self.backlog.at(place));
         let is_acked = trial.is_none_or(|it| it.time_ms() != reading_ms || !it.is(Status::Unacked));
         let names_it = (0..8).any(|slot| ack.covers(Window::of_ms(reading_ms), slot));

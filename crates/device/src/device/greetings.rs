@@ -86,9 +86,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// gateway knows the present.
     #[inline(always)]
     pub(super) fn is_unheard(&self, time_ms: u64, for_ms: u64) -> bool {
-        self.backlog.count() > 0
-            && self.backlog.at(0).time_ms() + for_ms <= time_ms
-            && self.has_overdue(time_ms, for_ms)
+        self.backlog.oldest_ms() + for_ms <= time_ms
+            && (!self.batcher.is_on && !self.backlog.may_have_marks() || self.has_overdue(time_ms, for_ms))
     }
 
     #[inline(never)]
@@ -435,8 +434,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.set_phase(phase_ms(seat));
         self.schedule.sync(now, asked, told, last_blind_ms);
         for index in 0..self.backlog.count() {
-            let held = self.backlog.at_mut(index);
-            held.set_time_ms(self.schedule.time_ms(DeviceTime(held.time_ms() * 1000)));
+            let sampled = DeviceTime(self.backlog.at(index).time_ms() * 1000);
+            self.backlog.set_time_ms(index, self.schedule.time_ms(sampled));
             host.note(Event::Sampled(self.reading(self.backlog.at(index))));
         }
     }
@@ -451,9 +450,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.set_phase(phase_ms(seat));
         self.report_soon();
         for index in 0..self.backlog.count() {
-            let held = self.backlog.at_mut(index);
-            if held.is(Status::Moved) {
-                held.mark(Status::Unacked);
+            if self.backlog.at(index).is(Status::Moved) {
+                self.backlog.mark(index, Status::Unacked);
             }
         }
     }

@@ -22,6 +22,7 @@ use self::bypass::Way;
 pub use self::plain::{Chores, PlainWake, Reported};
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
+use crate::holding::Holding;
 use crate::orders::{Orders, Standing, Switched};
 use crate::schedule::Schedule;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Stop, Terms};
@@ -118,7 +119,7 @@ pub struct Device<B, C = Contacts> {
     way: Way,
     gone: acks::Gone,
     last_ack: DeviceTime,
-    backlog: B,
+    backlog: Holding<B>,
 }
 
 impl<B: Backlog> Device<B> {
@@ -188,7 +189,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             gone: acks::Gone::default(),
             batcher: batches::Batcher::default(),
             contacts: keep(contacts),
-            backlog,
+            backlog: Holding::new(backlog),
         };
         device.set_claim(now, provision.claim);
         device
@@ -273,7 +274,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     pub fn backlog(&self) -> &B {
-        &self.backlog
+        self.backlog.all()
     }
 
     /// The readings that have a sample time and no verdict, oldest first.
@@ -292,7 +293,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.last_ack = now;
         } else if slot.leads
             && (self.overtaken
-                || slot.time_ms.saturating_sub(self.backlog.at(0).time_ms()) >= u64::from(RESEND_MS))
+                || slot.time_ms.saturating_sub(self.backlog.oldest_ms()) >= u64::from(RESEND_MS))
         {
             self.tend_backlog(now, &slot, host);
         }

@@ -18,6 +18,7 @@ const _: () = assert!(ACK_SILENCE_MS <= RESEND_MS as u64, "while acks come in ti
 pub struct PlainWake<'a, B, C> {
     device: &'a mut Device<B, C>,
     slot: Slot,
+    lacks_acks: bool,
     /// Its [`Device::next_wake`], and the end of the command's hold.
     pub due: DeviceTime,
     pub hold_until: DeviceTime,
@@ -53,11 +54,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> PlainWake<'_, B, C> {
     /// [`Device::wake`] at the time when it is due, for a host that can follow and has measured these values anew.
     #[inline(always)]
     pub fn sample(self, power_w: i32, frequency_mhz: u16, state: State) -> Reported {
-        let (has_chores, Self { device, due: now, slot, .. }) = (self.has_chores(), self);
-        if device.backlog.count() == 0 {
+        let (has_chores, Self { device, due: now, slot, lacks_acks, .. }) = (self.has_chores(), self);
+        if device.backlog.is_empty() {
             device.last_ack = now;
         }
-        match (has_chores, device.lacks_acks(now)) {
+        match (has_chores, lacks_acks) {
             (false, false) => device.report_in -= u8::from(slot.leads),
             (false, true) => device.report_soon(),
             (true, _) => {}
@@ -86,31 +87,30 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         {
             return None;
         }
-        let for_acks = if self.is_answered(now, &slot) {
-            now.plus_ms(LOST_MS - ACK_SILENCE_MS)
+        let (for_acks, lacks_acks) = if self.is_answered(now, &slot) {
+            (now.plus_ms(LOST_MS - ACK_SILENCE_MS), false)
         } else {
-            self.quiet_despite_acks_until(now, slot)?
+            (self.quiet_despite_acks_until()?, self.lacks_acks(now))
         };
         let for_relays = self.greet_at.min(self.last_command.plus_ms(COMMAND_SILENCE_MS)).min(hold_until);
         let quiet_until = if self.report_in == 0 && slot.leads { now } else { for_acks.min(for_relays) };
-        Some(PlainWake { device: self, slot, due: now, hold_until, quiet_until })
+        Some(PlainWake { device: self, slot, lacks_acks, due: now, hold_until, quiet_until })
     }
 
     /// Whether its acks come in time and in order.
     #[inline(always)]
     fn is_answered(&self, now: DeviceTime, slot: &Slot) -> bool {
-        self.backlog.count() == 0
-            || !self.overtaken
-                && !self.lacks_acks(now)
-                && slot.time_ms < self.backlog.at(0).time_ms() + ACK_SILENCE_MS
+        slot.time_ms < self.backlog.oldest_ms() + ACK_SILENCE_MS && !self.overtaken && !self.lacks_acks(now)
+            || self.backlog.is_empty()
     }
 
     /// Until when acks that are late or out of order give it no chore. `None` if it may forget or resend a reading.
     #[cold]
-    fn quiet_despite_acks_until(&self, now: DeviceTime, slot: Slot) -> Option<DeviceTime> {
+    fn quiet_despite_acks_until(&self) -> Option<DeviceTime> {
+        let (now, slot) = self.schedule.usual_next()?;
         let window = Window::of_ms(slot.time_ms);
         if slot.leads {
-            let is_in_time = slot.time_ms <= self.backlog.at(0).time_ms() + HORIZON_WINDOWS * WINDOW_MS;
+            let is_in_time = slot.time_ms <= self.backlog.oldest_ms() + HORIZON_WINDOWS * WINDOW_MS;
             if !(is_in_time && self.surely_resends_nothing(now, &slot)) {
                 return None;
             }

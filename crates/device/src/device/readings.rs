@@ -114,7 +114,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.schedule.synced {
             host.note(Event::Forgotten(self.reading(self.backlog.at(0))));
         }
-        self.backlog.drop_oldest();
+        self.backlog.drop_oldest(1);
         self.drop_settled();
     }
 
@@ -122,7 +122,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(never)]
     pub(super) fn tend_backlog(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
         let horizon_ms = slot.time_ms.saturating_sub(HORIZON_WINDOWS * WINDOW_MS);
-        while self.backlog.count() > 0 && self.backlog.at(0).time_ms() < horizon_ms {
+        while self.backlog.oldest_ms() < horizon_ms {
             self.forget_oldest(host);
         }
         if self.schedule.synced && self.backlog.count() > 0 {

@@ -11,7 +11,6 @@ use core::ops::Range;
 use nordlicht_wire::{Ack, Batch, Credit, Interval, MAX_AHEAD_MS, MAX_DATAGRAM, Stretch, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
-use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Held, Host};
 
@@ -33,7 +32,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         }
         // After the clock was set back, readings wait until their time has come again.
-        let count = first_from(&self.backlog, slot.time_ms + MAX_AHEAD_MS);
+        let count = self.backlog.first_from(slot.time_ms + MAX_AHEAD_MS);
         let Some(newest) = count.checked_sub(1) else { return };
         // Without new readings, nothing would ever show the old ones to be lost. An old one then goes in the place of each.
         let samples = self.schedule.is_unused(slot)
@@ -47,8 +46,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 self.resend(0..1, |_| true, 1, now, host);
             }
             return;
-        } else if let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked))
-        {
+        } else if let Some(answered) = self.backlog.newest_marked(count) {
             (answered, self.backlog.at(answered).ms_since_sent(now))
         } else {
             return;
@@ -75,14 +73,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Whether it goes on sampling, and waits for acks or for credit. A whole fleet may do so for long, so it must cost little.
     #[inline(always)]
     pub(super) fn surely_resends_nothing(&self, now: DeviceTime, slot: &Slot) -> bool {
-        let mut newest_first = (0..self.backlog.count()).rev().map(|index| self.backlog.at(index));
+        let count = self.backlog.count();
         let is_recent = |newest: &Held| slot.time_ms.wrapping_sub(newest.time_ms()) < u64::from(RESEND_MS);
         self.schedule.is_unused(slot)
-            && newest_first.clone().next().is_some_and(is_recent)
+            && count > 0
+            && is_recent(self.backlog.at(count - 1))
             && match now.ms_since(self.last_ack) {
-                ..ACK_SILENCE_MS => {
-                    self.credit == Credit(0) || newest_first.all(|held| held.is(Status::Unacked))
-                }
+                ..ACK_SILENCE_MS => self.credit == Credit(0) || self.backlog.newest_marked(count).is_none(),
                 silence_ms => silence_ms < PROBE_MS,
             }
     }
@@ -99,7 +96,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return (oldest..end).find(|it| is_lost(at(it)) && has_waited_longer(it)).unwrap_or(oldest);
         }
         let until_ms = Stretch::of(at(&oldest).window()).windows().end.start_ms();
-        let lost = (oldest..first_from(&self.backlog, until_ms).min(end)).filter(|it| is_lost(at(it)));
+        let lost = (oldest..self.backlog.first_from(until_ms).min(end)).filter(|it| is_lost(at(it)));
         if lost.clone().all(|it| at(&it).interval() == Interval::Ms200) {
             return oldest;
         }
@@ -121,7 +118,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             let found = lost.iter_mut().zip(found).map(|(place, index)| *place = index).count();
             let sent = self.send_old(&lost[..found], host);
             let Some(last) = lost[..sent].last() else { break };
-            lost[..sent].iter().for_each(|&index| self.backlog.at_mut(index).set_sent(now));
+            lost[..sent].iter().for_each(|&index| self.backlog.set_sent(index, now));
             (places.start, most) = (last + 1, most - sent);
         }
         most

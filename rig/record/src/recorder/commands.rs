@@ -28,6 +28,16 @@ impl Default for Obedience {
     }
 }
 
+impl Obedience {
+    /// [`Commands::followed`], for a loop that has the rows at hand.
+    #[inline(always)]
+    pub fn followed(&self, rows: &mut [Command], now: Micros) {
+        if let Some(command) = rows.get_mut(self.last as usize) {
+            command.last_followed_us = command.last_followed_us.max(now);
+        }
+    }
+}
+
 type Key = (RegionId, u64, u64, FeederId, FeederId, i16, i16);
 
 #[derive(Default)]
@@ -80,9 +90,12 @@ impl Commands {
     /// A device is seen to follow its last command.
     #[inline(always)]
     pub fn followed(&mut self, watch: &Watch, now: Micros) {
-        if let Some(command) = self.rows.get_mut(watch.obedience.last as usize) {
-            command.last_followed_us = command.last_followed_us.max(now);
-        }
+        watch.obedience.followed(&mut self.rows, now);
+    }
+
+    #[inline(always)]
+    pub fn rows(&mut self) -> &mut [Command] {
+        &mut self.rows
     }
 
     /// A device that followed a command is seen not to.

@@ -14,14 +14,12 @@ impl<const STEP: Micros> Default for Histogram<STEP> {
     }
 }
 
+/// From 128 steps on, a bar is the exponent and the first bits of a floating-point number.
 #[inline(always)]
-fn bar(wait: Micros) -> usize {
-    if let Ok(exact) = u8::try_from(wait) {
-        return exact.into();
-    }
-    let wait = wait.clamp(0, u32::MAX.into()) as u32;
-    let dropped = (wait | 1).ilog2().saturating_sub(PRECISION_BITS);
-    ((dropped << PRECISION_BITS) + (wait >> dropped)) as usize
+fn bar(steps: u32) -> usize {
+    const FIRST_EXPONENT: usize = f64::MAX_EXP as usize - 2 + PRECISION_BITS as usize;
+    let float = || f64::from(steps).to_bits() as usize >> (f64::MANTISSA_DIGITS - 1 - PRECISION_BITS);
+    if steps < 2 << PRECISION_BITS { steps as usize } else { float() - (FIRST_EXPONENT << PRECISION_BITS) }
 }
 
 fn upper_end(bar: usize) -> Micros {
@@ -32,7 +30,11 @@ fn upper_end(bar: usize) -> Micros {
 impl<const STEP: Micros> Histogram<STEP> {
     #[inline(always)]
     pub fn add(&mut self, wait: Micros, count: u64) {
-        self.0[bar(((wait + STEP - 1).max(0) as u64 / STEP as u64) as Micros)] += count;
+        let rounded = u32::try_from(wait + STEP - 1).unwrap_or_else(|_| {
+            std::hint::cold_path();
+            if wait < 0 { 0 } else { u32::MAX }
+        });
+        self.0[bar(rounded / STEP as u32)] += count;
     }
 
     pub fn rows(&self, wait: Wait) -> impl Iterator<Item = Delay> {
@@ -48,8 +50,7 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn rounds_up_by_less_than_a_hundredth(bits in 0..32u32, wait: u32) {
-            let wait = Micros::from(wait >> bits);
-            let rounded = upper_end(bar(wait));
+            let (wait, rounded) = (Micros::from(wait >> bits), upper_end(bar(wait >> bits)));
             assert!(wait <= rounded && rounded - wait <= wait / 100, "{wait} became {rounded}");
         }
     }

@@ -7,9 +7,11 @@ use std::ops::Range;
 
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Reading, RegionId, WINDOW_MS, Window};
 
-use super::Recorder;
+use super::histogram::Histogram;
+use super::readings::Clock;
 use super::windows::Sampled;
-use crate::devices::{Heard, Meters};
+use super::{LAG_STEP, Recorder, Watch};
+use crate::devices::{Command, Heard, Meters};
 use crate::{MILLISECOND, Micros, Tally};
 
 /// A longer gap between a region's samples ends a stretch of [`Heard`]. No run has one.
@@ -44,48 +46,122 @@ pub(super) struct Run {
     eighths: [u32; 2],
 }
 
-impl Recorder {
-    /// A device took a reading. Its state must say truly whether the device is following a command.
-    #[inline(always)]
-    pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
-        let (at, Reading { head, values }) = (sample.scheduled_us as Micros, *reading);
-        self.observe(device, at, values.state.holds_command());
-        let (run, feeders) = (&self.run, (self.watches[device].feeder, head.seat.feeder));
-        if !(run.feeders == feeders
-            && head.time_ms.wrapping_sub(run.window_ms) < WINDOW_MS
-            && run.times.contains(&at))
-        {
-            self.begin_run(feeders, self.watches[device].region, head.window(), at);
-        }
-        let Self { run, watches, clocks, readings, steps, lag, zero, .. } = self;
-        let (watch, sums, offset_ms) = (&watches[device], &mut run.sums, head.time_ms - run.window_ms);
-        readings.sampled += u64::from(clocks[device].sampled(head.time_ms, at, *zero));
+/// A reading that a device has taken. Its state must say truly whether the device is following a command.
+#[derive(Clone, Copy)]
+pub struct Taken {
+    pub device: u32,
+    pub reading: Reading,
+    pub sample: Sample,
+}
 
-        let interval = head.interval;
+impl Taken {
+    #[inline(always)]
+    fn at(&self) -> Micros {
+        self.sample.scheduled_us as Micros
+    }
+
+    #[inline(always)]
+    fn is_sound(&self, watch: &Watch) -> bool {
+        self.sample.honest && !watch.apart
+    }
+}
+
+impl Run {
+    #[inline(always)]
+    fn takes(&self, watch: &Watch, taken: &Taken) -> bool {
+        let head = &taken.reading.head;
+        self.feeders == (watch.feeder, head.seat.feeder)
+            && head.time_ms.wrapping_sub(self.window_ms) < WINDOW_MS
+            && self.times.contains(&taken.at())
+    }
+
+    #[inline(always)]
+    fn add(&mut self, watch: &Watch, taken: &Taken) {
+        let (Taken { reading: reading @ Reading { head, values }, sample, .. }, at) = (taken, taken.at());
+        let (sums, offset_ms) = (&mut self.sums, head.time_ms - self.window_ms);
         sums.tally += Tally::of_reading(reading, offset_ms as u8);
         sums.start_sum += at - offset_ms as Micros * MILLISECOND;
-        sums.load_watt_eighths += i64::from(sample.true_power_w) * i64::from(interval.eighths());
+        sums.load_watt_eighths += i64::from(sample.true_power_w) * i64::from(head.interval.eighths());
         let battery = watch.owed() & (values.state.class() == Class::Battery);
         sums.batteries += u32::from(battery);
-        if watch.obedience.order.unsigned_abs() == FULL_ACTIVATION as u16 {
-            let is_up = watch.obedience.order > 0;
-            let full = if is_up { &mut sums.batteries_full_up } else { &mut sums.batteries_full_down };
-            *full += u32::from(battery & values.state.holds_command());
-        }
-
-        let sound = sample.honest && !watch.apart;
-        if sound {
-            steps.sampled(run.region, at, sample.arrives_us.map(|at| at as Micros));
+        let follows = u32::from(battery & values.state.holds_command());
+        match watch.obedience.order {
+            FULL_ACTIVATION => sums.batteries_full_up += follows,
+            order if order == -FULL_ACTIVATION => sums.batteries_full_down += follows,
+            _ => {}
         }
         if sample.arrives_us.is_some() {
-            run.heard = (run.heard.0.min(at), run.heard.1.max(at));
+            self.heard = (self.heard.0.min(at), self.heard.1.max(at));
             if values.is_valid() {
-                run.eighths[usize::from(!sound)] += u32::from(interval.eighths());
+                self.eighths[usize::from(!taken.is_sound(watch))] += u32::from(head.interval.eighths());
             }
         }
-        if at >= *zero {
-            lag.add(sample.now_us as Micros - at, 1);
+    }
+
+    /// Adds samples up to the first that belongs in another run, or shows a reversion. Returns their number.
+    #[inline(never)]
+    fn extend(&mut self, watches: &[Watch], commands: &mut [Command], all: &[Taken]) -> usize {
+        for (count, taken) in all.iter().enumerate() {
+            let (watch, follows) =
+                (&watches[taken.device as usize], taken.reading.values.state.holds_command());
+            if !self.takes(watch, taken) || !follows && watch.obedience.following {
+                return count;
+            }
+            if follows {
+                watch.obedience.followed(commands, taken.at());
+            }
+            self.add(watch, taken);
         }
+        all.len()
+    }
+}
+
+/// Notes each device's clock and each sample's lag. Returns how many count as samples from time 0 on.
+#[inline(never)]
+fn time_all(clocks: &mut [Clock], lag: &mut Histogram<LAG_STEP>, zero: Micros, all: &[Taken]) -> u64 {
+    let mut counted = 0;
+    for taken in all {
+        counted +=
+            u64::from(clocks[taken.device as usize].sampled(taken.reading.head.time_ms, taken.at(), zero));
+        if taken.at() >= zero {
+            lag.add(taken.sample.now_us as Micros - taken.at(), 1);
+        }
+    }
+    counted
+}
+
+impl Recorder {
+    /// [`Self::sampled_all`] for one.
+    pub fn sampled(&mut self, device: usize, &reading: &Reading, sample: Sample) {
+        self.sampled_all(&[Taken { device: device as u32, reading, sample }]);
+    }
+
+    /// It is quickest for neighbours that have sampled one after another.
+    #[inline(never)]
+    pub fn sampled_all(&mut self, all: &[Taken]) {
+        let mut rest = all;
+        while let Some(first) = rest.first() {
+            let (device, Reading { head, values }) = (first.device as usize, &first.reading);
+            if !values.state.holds_command() {
+                self.observe(device, first.at(), false);
+            }
+            let watch = &self.watches[device];
+            if !self.run.takes(watch, first) {
+                self.begin_run((watch.feeder, head.seat.feeder), watch.region, head.window(), first.at());
+            }
+            let run;
+            (run, rest) = rest.split_at(self.run.extend(&self.watches, self.commands.rows(), rest));
+            if self.steps.times_samples_from(self.run.times.start) {
+                for taken in run.iter().filter(|taken| taken.is_sound(&self.watches[taken.device as usize])) {
+                    self.steps.sampled(
+                        self.run.region,
+                        taken.at(),
+                        taken.sample.arrives_us.map(|at| at as Micros),
+                    );
+                }
+            }
+        }
+        self.readings.sampled += time_all(&mut self.clocks, &mut self.lag, self.zero, all);
     }
 
     #[cold]

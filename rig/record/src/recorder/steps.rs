@@ -143,9 +143,14 @@ impl Steps {
         }
     }
 
+    /// If not, [`Self::sampled`] has no use for any sample from then on.
     #[inline(always)]
+    pub fn times_samples_from(&self, scheduled: Micros) -> bool {
+        scheduled < self.timed_until
+    }
+
     pub fn sampled(&mut self, region: RegionId, scheduled: Micros, arrives: Option<Micros>) {
-        if scheduled >= self.timed_until {
+        if !self.times_samples_from(scheduled) {
             return;
         }
         let earliest = |known: Option<Micros>, new: Micros| Some(known.map_or(new, |known| known.min(new)));

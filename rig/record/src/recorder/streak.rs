@@ -42,23 +42,69 @@ impl Watch {
         self.obedience.order = order;
         self
     }
+
+    /// Whether the two differ at most in their orders.
+    #[inline(always)]
+    fn is_like(&self, other: &Self) -> bool {
+        self.with_order(other.obedience.order) == *other
+    }
+}
+
+/// The part of [`Applied`] that is each device's own.
+#[derive(Clone, Copy)]
+pub struct Obeyed {
+    pub device: u32,
+    pub now_us: u64,
+    pub order: i16,
+    pub was_following: bool,
+}
+
+impl Streak {
+    /// Takes devices up to the first that is not alike. Returns their number.
+    #[inline(always)]
+    fn extend(&mut self, watches: &mut [Watch], all: &[Obeyed]) -> usize {
+        let mut count = 0;
+        for obeyed in all {
+            let watch = &mut watches[obeyed.device as usize];
+            if !(obeyed.was_following
+                && watch.is_like(&self.before)
+                && self.within.contains(&(obeyed.now_us as Micros)))
+            {
+                break;
+            }
+            *watch = self.after;
+            (watch.obedience.order, count) = (obeyed.order, count + 1);
+        }
+        self.times_us.extend(all[..count].iter().map(|obeyed| obeyed.now_us));
+        count
+    }
 }
 
 impl Recorder {
-    /// A device applied a command.
-    #[inline(always)]
+    /// [`Self::applied_all`] for one.
     pub fn applied(&mut self, device: usize, applied: Applied<'_>) {
-        let watch = &mut self.watches[device];
-        for streak in &mut self.streaks.open {
-            if (streak.id == applied.id) & applied.was_following
-                && streak.before == watch.with_order(0)
-                && streak.within.contains(&(applied.now_us as Micros))
-            {
-                *watch = streak.after.with_order(applied.order);
-                return streak.times_us.push(applied.now_us);
+        let Applied { now_us, received_us, id, head, order, was_following } = applied;
+        self.applied_all(
+            (id, head, received_us),
+            &[Obeyed { device: device as u32, now_us, order, was_following }],
+        );
+    }
+
+    /// Devices have applied one command. Its id, head and time of arrival are as in [`Applied`].
+    #[inline(never)]
+    pub fn applied_all(&mut self, (id, head, received_us): (u32, &CommandHead, u64), mut all: &[Obeyed]) {
+        while let Some(&Obeyed { device, now_us, order, was_following }) = all.first() {
+            let mut open = self.streaks.open.iter_mut().filter(|streak| streak.id == id);
+            let count = open
+                .find_map(|streak| Some(streak.extend(&mut self.watches, all)).filter(|&count| count > 0));
+            if count.is_none() {
+                self.begin_streak(
+                    device as usize,
+                    Applied { now_us, received_us, id, head, order, was_following },
+                );
             }
+            all = &all[count.unwrap_or(1)..];
         }
-        self.begin_streak(device, Applied { ..applied });
     }
 
     #[cold]

@@ -6,7 +6,7 @@ use nordlicht_wire::{Ack, Key};
 
 use super::round::{Few, Homes, ROUND, Visit};
 use super::{Home, World};
-use crate::network::ACK_BYTES;
+use crate::network::{ACK_BYTES, Network};
 use crate::wheel::TICK_US;
 
 /// Acks that are opened together.
@@ -19,6 +19,27 @@ struct Mail {
 }
 
 impl Mail {
+    /// Takes acks until it is full, and returns the visits that are left.
+    #[inline(always)]
+    fn collect<'a>(&mut self, mut homes: Homes, network: &mut Network, visits: &'a [Visit]) -> &'a [Visit] {
+        let (lines, letters) = (&mut network.lines[..], &mut network.letters);
+        for (done, &Visit { index, at_us, .. }) in visits.iter().enumerate() {
+            let mailbox = &mut lines[index as usize].mailbox;
+            while !mailbox.is_empty() {
+                if self.frames.is_full() {
+                    return &visits[done..];
+                }
+                let Some((arrived, frame)) = letters.take(mailbox, at_us / TICK_US) else { break };
+                let home = homes.at(index);
+                home.prefetch_for_ack();
+                self.arrivals.push((index, arrived * TICK_US));
+                self.frames.push(*frame);
+                self.keys.push(*home.device.telemetry_key());
+            }
+        }
+        &[]
+    }
+
     #[inline(never)]
     fn deliver(&mut self, mut homes: Homes, world: &mut World) {
         let mut bodies = [None; ROUND];
@@ -39,20 +60,12 @@ impl Mail {
 /// Empties each home's mailbox of the acks that have arrived by its visit.
 #[inline(never)]
 pub fn read(mut homes: Homes, world: &mut World, visits: &[Visit]) {
-    let mut mail = Mail::default();
-    for &Visit { index, at_us, .. } in visits {
-        while !world.network.lines[index as usize].mailbox.is_empty() {
-            if mail.frames.is_full() {
-                mail.deliver(homes.borrow(), world);
-            }
-            let Some((arrived, frame)) = world.network.take_ack(index, at_us / TICK_US) else { break };
-            mail.arrivals.push((index, arrived * TICK_US));
-            mail.frames.push(*frame);
-            mail.keys.push(*homes.at(index).device.telemetry_key());
-        }
-    }
-    if !mail.frames.is_empty() {
-        mail.deliver(homes, world);
+    let has_mail = |visit: &Visit| !world.network.lines[visit.index as usize].mailbox.is_empty();
+    let Some(first) = visits.iter().position(has_mail) else { return };
+    let (mut mail, mut visits) = (Mail::default(), &visits[first..]);
+    while !visits.is_empty() {
+        visits = mail.collect(homes.borrow(), &mut world.network, visits);
+        mail.deliver(homes.borrow(), world);
     }
 }
 

@@ -1,122 +1,140 @@
-//! A backlog that lies beside its device while it is short, so that one prefetch covers both.
-
-use std::collections::VecDeque;
+//! A backlog whose newest readings lie beside its device, so that a sample touches nothing else.
 
 use nordlicht_device::{Backlog, Held};
-use nordlicht_runtime::{prefetch, prefetch_at};
+use nordlicht_runtime::prefetch_all;
 
 /// Enough for what a device holds between two acks, at the usual interval.
-const INLINE: usize = 8;
-const PER_LINE: usize = 64 / size_of::<Held>();
-/// A spilled backlog goes back once so many readings in a row would have fitted. A fast device's only dips below that.
-const SHORT_RUN: u8 = 2 * INLINE as u8;
+const INSIDE: usize = 6;
+/// The least room outside. It is enough for the same at 50 ms.
+const LEAST_OUTSIDE: usize = 32;
+/// More than the horizon holds at the shortest interval, and less than half of what a `u16` counts.
+const MOST: u16 = 30_000;
 
-#[repr(u8)]
-pub enum ShortBacklog {
-    /// A ring.
-    Inline { first: u8, count: u8, all: [Held; INLINE] },
-    /// `short` counts the last readings that would have fitted inside.
-    Spilled { short: u8, all: VecDeque<Held> },
+/// The older readings are `outside[start..end]`, which has no memory while there are none. They move there a few at a time.
+#[derive(Default)]
+#[repr(C)]
+pub struct SplitBacklog {
+    count: u16,
+    inside_count: u16,
+    start: u16,
+    end: u16,
+    outside: Box<[Held]>,
+    inside: [Held; INSIDE],
 }
 
-#[inline]
-fn in_ring(first: u8, index: usize) -> usize {
-    (usize::from(first) + index) % INLINE
-}
-
-impl Default for ShortBacklog {
-    fn default() -> Self {
-        Self::Inline { first: 0, count: 0, all: Default::default() }
-    }
-}
-
-impl ShortBacklog {
-    #[cold]
-    fn move_inside(&mut self) {
-        let mut inside = Self::default();
-        (0..self.count()).for_each(|index| inside.push_newest(*self.at(index)));
-        *self = inside;
-    }
-
-    /// Fetches both ends of a long backlog, with `newest` readings at the new one.
+impl SplitBacklog {
     #[inline(always)]
-    pub fn prefetch(&self, newest: impl FnOnce() -> usize) {
-        let Self::Spilled { all, .. } = self else { return };
-        let (Some(oldest), Some(last)) = (all.front(), all.back()) else { return };
-        prefetch(oldest);
-        prefetch(last);
-        prefetch_at(std::slice::from_ref(last), 1);
-        for line in 1..=newest().min(all.len() - 1) / PER_LINE {
-            prefetch(&all[all.len() - 1 - line * PER_LINE]);
+    fn older(&self) -> &[Held] {
+        &self.outside[self.start.into()..self.end.into()]
+    }
+
+    /// Starts to load what an ack is likely to be about.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        if self.end > 0 {
+            let older = self.older();
+            prefetch_all(&older[..1]);
+            prefetch_all(&older[older.len().saturating_sub(LEAST_OUTSIDE)..]);
         }
     }
 
-    /// Makes room for as many again, more or less. Backlogs fill in step during an outage, and would stall
-    /// the shard if all were copied at once.
-    #[cold]
-    fn grow(&mut self, newest: Held) {
-        let scatter = (std::ptr::from_ref(self).addr() as u32).wrapping_mul(0x9E37_79B9) >> 24;
-        let room = self.count().max(4 * INLINE);
-        let mut all = VecDeque::with_capacity(room + room * (128 + scatter as usize) / 256);
-        all.extend((0..self.count()).map(|index| *self.at(index)).chain([newest]));
-        *self = Self::Spilled { short: 0, all };
+    #[inline(never)]
+    fn move_outside(&mut self) {
+        if usize::from(self.end) + INSIDE > self.outside.len() {
+            self.make_room();
+        }
+        self.outside[self.end.into()..][..INSIDE].copy_from_slice(&self.inside);
+        (self.end, self.inside_count) = (self.end + INSIDE as u16, 0);
+    }
+
+    /// For as many again, more or less. Backlogs fill in step during an outage, and would stall the shard if all were copied at once.
+    fn make_room(&mut self) {
+        let (older, scatter) =
+            (self.older().len(), (std::ptr::from_ref(self).addr() as u32).wrapping_mul(0x9E37_79B9) >> 24);
+        if older < self.outside.len() / 2 {
+            self.outside.copy_within(usize::from(self.start)..self.end.into(), 0);
+        } else {
+            let room = (older + older * (128 + scatter as usize) / 256).clamp(LEAST_OUTSIDE, u16::MAX.into());
+            let mut larger = vec![Held::default(); room];
+            larger[..older].copy_from_slice(self.older());
+            self.outside = larger.into();
+        }
+        (self.start, self.end) = (0, older as u16);
+    }
+
+    /// Returns how many of `count` are left to drop.
+    #[inline(never)]
+    fn drop_outside(&mut self, count: u16) -> u16 {
+        let dropped = count.min(self.end - self.start);
+        self.start += dropped;
+        if self.start == self.end {
+            (self.start, self.end, self.outside) = Default::default();
+        }
+        count - dropped
     }
 }
 
-impl Backlog for ShortBacklog {
+impl Backlog for SplitBacklog {
     #[inline(always)]
     fn count(&self) -> usize {
-        match self {
-            Self::Inline { count, .. } => usize::from(*count),
-            Self::Spilled { all, .. } => all.len(),
-        }
+        self.count.into()
     }
 
-    /// The device itself forgets what is beyond the horizon.
-    #[inline]
+    #[inline(always)]
     fn is_full(&self) -> bool {
-        false
+        self.count >= MOST
     }
 
     #[inline(always)]
     fn at(&self, index: usize) -> &Held {
-        match self {
-            Self::Inline { first, all, .. } => &all[in_ring(*first, index)],
-            Self::Spilled { all, .. } => &all[index],
+        match index.checked_sub((self.end - self.start).into()) {
+            Some(place) => &self.inside[place],
+            None => &self.outside[usize::from(self.start) + index],
         }
     }
 
     #[inline(always)]
     fn at_mut(&mut self, index: usize) -> &mut Held {
-        match self {
-            Self::Inline { first, all, .. } => &mut all[in_ring(*first, index)],
-            Self::Spilled { all, .. } => &mut all[index],
+        match index.checked_sub((self.end - self.start).into()) {
+            Some(place) => &mut self.inside[place],
+            None => &mut self.outside[usize::from(self.start) + index],
+        }
+    }
+
+    #[inline(always)]
+    fn run_from(&self, index: usize) -> &[Held] {
+        match index.checked_sub((self.end - self.start).into()) {
+            Some(place) => &self.inside[place..self.inside_count.into()],
+            None => &self.older()[index..],
         }
     }
 
     #[inline(always)]
     fn push_newest(&mut self, held: Held) {
-        match self {
-            Self::Inline { first, count, all } if usize::from(*count) < INLINE => {
-                all[in_ring(*first, usize::from(*count))] = held;
-                *count += 1;
-            }
-            Self::Spilled { short, all } if all.len() < all.capacity() => {
-                all.push_back(held);
-                *short = if all.len() <= INLINE { *short + 1 } else { 0 };
-                if *short == SHORT_RUN {
-                    self.move_inside();
-                }
-            }
-            _ => self.grow(held),
+        if let Some(free) = self.inside.get_mut(usize::from(self.inside_count)) {
+            *free = held;
+        } else {
+            std::hint::cold_path();
+            self.move_outside();
+            self.inside[0] = held;
         }
+        (self.count, self.inside_count) = (self.count + 1, self.inside_count + 1);
     }
 
     #[inline(always)]
     fn drop_oldest(&mut self) {
-        match self {
-            Self::Inline { first, count, .. } => (*first, *count) = (in_ring(*first, 1) as u8, *count - 1),
-            Self::Spilled { all, .. } => drop(all.pop_front()),
+        self.drop_several(1);
+    }
+
+    #[inline(always)]
+    fn drop_several(&mut self, count: usize) {
+        self.count -= count as u16;
+        let count = if self.end == 0 { count as u16 } else { self.drop_outside(count as u16) };
+        self.inside_count -= count;
+        // Most acks leave one at most, and `copy_within` is a call.
+        match self.inside_count {
+            ..=1 => self.inside[0] = self.inside[usize::from(count).min(INSIDE - 1)],
+            _ => self.inside.copy_within(usize::from(count).., 0),
         }
     }
 }

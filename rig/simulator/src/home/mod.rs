@@ -27,12 +27,12 @@ use nordlicht_scenario::{Draws, Gaussian, Zone};
 use nordlicht_wire::{Claim, Class, DeviceId, Key, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
-use self::backlog::ShortBacklog;
+use self::backlog::SplitBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
 pub use self::waking::{end_naps, hear_alarms, visit_all};
 use crate::grid::TrueGrid;
-use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
+use crate::network::{NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
 use crate::wheel::Wheel;
 
@@ -245,7 +245,7 @@ pub struct Home {
     device: Firmware,
 }
 
-type Firmware = Device<ShortBacklog, Box<Contacts>>;
+type Firmware = Device<SplitBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
 const _: () = assert!(size_of::<Home>() <= 8 * 64);
@@ -283,7 +283,7 @@ impl Home {
             acked: false,
             following: false,
         };
-        let device = Device::boot_with(&provision, 0, DeviceTime(0), ShortBacklog::default(), Box::new);
+        let device = Device::boot_with(&provision, 0, DeviceTime(0), SplitBacklog::default(), Box::new);
         let papers = Papers {
             telemetry_key: provision.telemetry_key,
             boot: 0,
@@ -317,7 +317,7 @@ impl Home {
         self.household.appliance.at_us = now_us;
         (self.household.powered, self.household.claimed_w) = (true, 0..0);
         papers.boot = world.factory.boot;
-        self.device = Device::boot_with(&provision, papers.boot, start, ShortBacklog::default(), Box::new);
+        self.device = Device::boot_with(&provision, papers.boot, start, SplitBacklog::default(), Box::new);
         world.unseated += 1;
         world.hold(index, 1);
         self.set_alarm(world, index, now_us);
@@ -390,10 +390,10 @@ impl Home {
         self.household.powered && self.device.order(self.household.clock.read(now_us)).is_some()
     }
 
-    /// A second step of prefetching, for when the home itself has been fetched.
+    /// Starts to load what an ack touches outside the home, once that itself has been fetched.
     #[inline(always)]
-    pub fn prefetch_outlying(&self, line: &Line) {
-        self.device.backlog().prefetch(|| if line.mailbox.is_empty() { 0 } else { 32 });
+    fn prefetch_for_ack(&self) {
+        self.device.backlog().prefetch();
         if let Some((last, meter, gateway)) = self.device.batching_contacts() {
             prefetch(last);
             prefetch(meter);

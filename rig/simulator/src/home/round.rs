@@ -10,8 +10,8 @@ use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 use super::{Home, World, acks, obeying, reporting};
 use crate::network::{Line, Reader};
 
-/// The homes of this round and of the next fit the first-level cache.
-pub const ROUND: usize = 16;
+/// The homes of a round fit the first-level cache.
+pub const ROUND: usize = 32;
 
 pub type Few<T> = ArrayVec<T, ROUND>;
 
@@ -44,12 +44,21 @@ impl<'a> Homes<'a> {
     /// Starts to load all that a round touches of a home, which is far out of the cache by its next visit.
     #[inline(always)]
     pub fn fetch(&mut self, lines: &[Line], recorder: &Option<Recorder>, index: u32) {
+        self.fetch_home(lines, index);
+        recorder.iter().for_each(|recorder| Self::fetch_record(recorder, index));
+    }
+
+    /// [`Self::fetch`] has these two parts.
+    #[inline(always)]
+    pub fn fetch_home(&mut self, lines: &[Line], index: u32) {
         prefetch_bytes(self.at(index), 0..size_of::<Home>());
         prefetch_at(lines, index as usize);
-        if let Some(recorder) = recorder {
-            prefetch_at(recorder.states(), index as usize);
-            prefetch_at(recorder.clocks(), index as usize);
-        }
+    }
+
+    #[inline(always)]
+    pub fn fetch_record(recorder: &Recorder, index: u32) {
+        prefetch_at(recorder.states(), index as usize);
+        prefetch_at(recorder.clocks(), index as usize);
     }
 }
 

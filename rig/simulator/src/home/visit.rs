@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Order, Path, Stop, Withdrawn};
+use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Path, Stop, Withdrawn};
 use nordlicht_record::Sample;
 use nordlicht_wire::{Command, KeyList, Rejected, Values, VerifyingKey};
 
+use super::obeying::Acting;
 use super::{Home, World};
 use crate::network::Parsed;
 
@@ -17,7 +18,7 @@ pub(super) struct Hearing<'a> {
     now_us: u64,
     now: DeviceTime,
     command: Option<&'a Parsed<'a>>,
-    pub applied: Option<Order>,
+    pub applied: Option<Acting>,
 }
 
 impl<'a> Hearing<'a> {
@@ -76,7 +77,7 @@ impl Host for Hearing<'_> {
     #[inline(always)]
     fn note(&mut self, event: Event) {
         if let Event::Applied(order) = event {
-            self.applied = Some(order);
+            self.applied = Some(Acting::of(&order));
         }
     }
 }

@@ -31,7 +31,7 @@ pub fn hear_alarms(
         for &(index, alarm) in some {
             let home = homes.at(index);
             if home.household.alarm == alarm {
-                home.fetch_outlying(world, index);
+                world.network.fetch_letter(index);
                 home.prefetch_contacts();
                 visits.push(Visit::new(index, now_us, late_us));
             }
@@ -57,15 +57,11 @@ pub fn end_naps(
     let (mut napping, mut again) = (napping, Vec::new());
     while !napping.is_empty() {
         let (some, rest) = napping.split_at(napping.len().min(ROUND));
-        let (network, mut visits) = (&mut world.network, Few::new());
-        for &index in some {
-            let Some(shows) = network.naps.over(index, now_us / TICK_US) else { continue };
-            let due_us = (shows - network.trips.least(network.lines[index as usize].link)) * TICK_US;
+        let mut visits = Few::new();
+        world.network.end_naps(some, now_us / TICK_US, |index, due_us| {
             let at_us = now_us.min(due_us + late_us);
-            network.naps.end(index);
             visits.push(Visit::new(index, at_us, at_us - due_us));
-        }
-        visits.iter().for_each(|visit| homes.at(visit.index).fetch_outlying(world, visit.index));
+        });
         let next = &rest[..rest.len().min(ROUND)];
         Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &visits);
         napping = rest;
@@ -109,7 +105,7 @@ pub fn visit_all<T>(
 /// Has a round of homes do all that has waited, up to `now_us`.
 #[inline(never)]
 fn catch_up(mut homes: Homes, world: &mut World, known: &mut Reader, indices: &[u32], now_us: u64) {
-    indices.iter().for_each(|&index| homes.at(index).fetch_outlying(world, index));
+    indices.iter().for_each(|&index| world.network.fetch_letter(index));
     loop {
         let mut visits = Few::new();
         for &index in indices {
@@ -133,14 +129,6 @@ fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
 }
 
 impl Home {
-    /// Fetches what only a home and its line can point to.
-    #[inline(always)]
-    fn fetch_outlying(&self, World { network, .. }: &World, index: u32) {
-        let line = &network.lines[index as usize];
-        network.letters.prefetch(&line.mailbox);
-        self.prefetch_outlying(line);
-    }
-
     /// Does all that has waited, up to `now_us`.
     pub fn catch_up(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
         catch_up(Homes::one(self, index), world, known, &[index], now_us);

@@ -7,7 +7,7 @@ use nordlicht_core::Mono;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
-use super::inflow::{Buffers, Lane};
+use super::inflow::{Lane, Leaving};
 use super::ports::Ports;
 use super::{Frame, Network, Offered, fault};
 use crate::wheel::{TICK_US, Tick, tick_after};
@@ -16,6 +16,10 @@ use crate::wheel::{TICK_US, Tick, tick_after};
 #[inline]
 pub(super) fn leaves_us(arrives: Tick) -> u64 {
     arrives * TICK_US + READING_LINGER.as_micros() as u64
+}
+
+fn is_due(lane: &Lane, now_us: u64) -> bool {
+    lane.first().is_some_and(|first| leaves_us(first) <= now_us)
 }
 
 /// Where one concentrator's datagrams go.
@@ -49,7 +53,8 @@ impl Outlet<'_> {
 /// What every sweep uses in the place of its concentrator's own, since these are in the cache.
 #[derive(Default)]
 pub struct Scratch {
-    buffers: Buffers,
+    /// It is with a lane while that fills its bundle.
+    leaving: Option<Box<Leaving>>,
     bundler: Bundler,
 }
 
@@ -58,8 +63,6 @@ pub struct Sweep {
     concentrator: u16,
     pub now_us: u64,
     pub late_us: u64,
-    /// When the first of the naps is over that this sweep leaves.
-    next_nap: Option<Tick>,
 }
 
 impl Concentrator {
@@ -138,6 +141,15 @@ impl Network {
         }
     }
 
+    /// Ends the naps of those `homes` whose readings can have arrived by `now`. `ended` gets each with its sample's time.
+    #[inline(always)]
+    pub fn end_naps(&mut self, homes: &[u32], now: Tick, mut ended: impl FnMut(u32, u64)) {
+        let (lines, trips) = (&self.lines[..], &self.trips);
+        self.naps.end_all(homes, now, |home, shows| {
+            ended(home, (shows - trips.least(lines[home as usize].link)) * TICK_US)
+        });
+    }
+
     /// When the sample of a napping device was due, if that is not after `until_us`.
     #[inline(always)]
     pub fn nap_over(&self, home: u32, until_us: u64) -> Option<u64> {
@@ -155,48 +167,45 @@ impl Network {
         let late_us = now_us.checked_sub(due_us)?;
         let index = self.exchange.sweep_us.iter().position(|&it| it == due_us)?;
         let concentrator = &mut self.exchange.concentrators[index];
-        self.exchange.sweep_us[index] = u64::MAX;
         concentrator.inflow.prefetch();
         napping.clear();
-        let next_nap = self.naps.list_over(concentrator.directory.homes.clone(), now_us / TICK_US, napping);
+        self.naps.list_over(concentrator.directory.homes.clone(), now_us / TICK_US, napping);
         self.stamps.prefetch(index as u16, napping);
-        concentrator.inflow.trade_memory(&mut self.up.scratch.buffers);
-        Some(Sweep { concentrator: index as u16, now_us, late_us, next_nap })
+        if let Some(lane) = concentrator.inflow.lanes.iter_mut().find(|lane| is_due(lane, now_us)) {
+            lane.begin_bundle(now_us / TICK_US, self.up.scratch.leaving.take().unwrap_or_default());
+        }
+        Some(Sweep { concentrator: index as u16, now_us, late_us })
     }
 
     /// Sends the bundles that have waited long enough. Returns how late they are, and how many frames they have.
-    pub fn end_sweep(
-        &mut self,
-        Sweep { concentrator: index, now_us, late_us, next_nap }: Sweep,
-    ) -> (u64, usize) {
-        let Self { exchange, ports, up, .. } = self;
+    #[inline(never)]
+    pub fn end_sweep(&mut self, Sweep { concentrator: index, now_us, late_us }: Sweep) -> (u64, usize) {
+        let Self { exchange, ports, up, naps, .. } = self;
         let Concentrator { inflow, directory, .. } = &mut exchange.concentrators[usize::from(index)];
-        let (Scratch { buffers, bundler }, offered, mut count) = (&mut up.scratch, &mut exchange.offered, 0);
-        let mut put_off = 0;
-        let is_due = |lane: &&mut Lane| lane.first().is_some_and(|first| leaves_us(first) <= now_us);
-        for lane in inflow.lanes.iter_mut().filter(is_due) {
+        let (Scratch { leaving, bundler }, offered, now) =
+            (&mut up.scratch, &mut exchange.offered, now_us / TICK_US);
+        let (mut put_off, mut count) = (0, 0);
+        for lane in inflow.lanes.iter_mut().filter(|lane| is_due(lane, now_us)) {
             let server = up.servers[usize::from(lane.server)];
             let mut send = |to, datagram: &[u8]| {
                 offered.datagrams += 1;
                 ports.send_as_concentrator(index, to, datagram);
             };
             put_off = lane.put_off().max(put_off);
-            // All frames for gateways name their seat as a reading does.
-            let heard = |link, frame: &[u8]| {
-                directory.learn(directory.homes.start + u32::from(link), Kind::Reading, frame)
-            };
-            lane.take(now_us / TICK_US, buffers, heard, |bytes, len, copies| {
+            if !lane.is_leaving() {
+                lane.begin_bundle(now, leaving.take().unwrap_or_default());
+            }
+            *leaving = lane.end_bundle(|bytes, len, copies| {
                 (0..copies).for_each(|_| bundler.push_all(Mono(0), server, bytes, len, &mut send));
                 count += bytes.len() / len;
                 offered.frames += (bytes.len() / len) as u64 * u64::from(copies);
             });
             bundler.flush(Mono(now_us), send);
         }
-        inflow.trade_memory(buffers);
-        inflow.end_sweep(now_us / TICK_US);
+        inflow.end_sweep(now);
+        let next_nap = naps.first_over(directory.homes.clone(), now).map(|shows| shows.max(now));
         let firsts = inflow.lanes.iter().filter_map(Lane::first).chain(next_nap);
-        let sweep_us = &mut exchange.sweep_us[usize::from(index)];
-        *sweep_us = firsts.map(leaves_us).fold(*sweep_us, u64::min);
+        exchange.sweep_us[usize::from(index)] = firsts.map(leaves_us).fold(u64::MAX, u64::min);
         (late_us + put_off * TICK_US, count)
     }
 

@@ -45,11 +45,21 @@ impl Directory {
         kind.seat(frame).into_iter().for_each(|seat| self.learn_seat(home, seat));
     }
 
-    #[inline]
+    /// Which of a concentrator's links a home is on.
+    #[inline(always)]
+    pub fn link(&self, home: u32) -> u16 {
+        (home - self.homes.start) as u16
+    }
+
+    #[inline(always)]
     pub fn learn_seat(&mut self, home: u32, seat: Seat) {
-        if self.is_original(seat) {
-            return;
+        if !self.is_original(seat) {
+            self.learn_moved(home, seat);
         }
+    }
+
+    #[cold]
+    fn learn_moved(&mut self, home: u32, seat: Seat) {
         if self.moved.len() > 2 * self.homes.len() {
             self.moved.clear();
         }

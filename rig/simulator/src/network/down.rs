@@ -7,7 +7,8 @@ use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
 use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
-use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault};
+use super::stamps::Delivery;
+use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Naps, Network, Trips, fault};
 use crate::wheel::Wheel;
 
 /// A napping voter gets a command on the real clock if its estimate is further than this from that of the last such.
@@ -113,6 +114,59 @@ impl Downlinks {
             {
                 self.frame(sent_us, home, (kind, bytes), &mut links);
             }
+        }
+    }
+}
+
+/// One fan-out of a command.
+struct Wave {
+    id: CommandId,
+    first_home: u32,
+    sent_us: u64,
+    summons: Summons,
+    /// Its estimate must reach napping voters on the real clock.
+    is_news: bool,
+    may_wait: bool,
+}
+
+impl Wave {
+    /// Puts a copy on each line, which has its turn in the given place. It goes into `delivery` if it can wait for a stamp.
+    #[inline(never)]
+    fn spread(
+        &self,
+        (lines, places): (&mut [Line], &[u16]),
+        trips: &mut Trips,
+        naps: &Naps,
+        delivery: &mut Delivery,
+        on_real_clock: &mut Wheel<(u32, CommandId)>,
+    ) {
+        let Self { id, first_home, sent_us, summons, is_news, may_wait } = *self;
+        let mut filling = delivery.filling();
+        for (link, (line, &place)) in lines.iter_mut().zip(places).enumerate() {
+            prefetch_bytes(line, FETCHED_AHEAD);
+            let (home, mut waits) = (first_home + link as u32, may_wait);
+            if !line.is_heard() || line.faults & !fault::OVERLOAD != 0 || summons.is_member(line.rank) {
+                std::hint::cold_path();
+                if !(line.is_heard() && line.takes_commands()) {
+                    continue;
+                }
+                // A voter that this command may call for must be woken on time.
+                let is_summoned =
+                    summons.is_member(line.rank) && (is_news || !summons.rests(line.rank)) && naps.has(home);
+                waits &= line.faults & fault::HOLD == 0 && !is_summoned;
+            }
+            trips.cross(
+                line.link,
+                &mut line.last_down,
+                sent_us + FAN_OUT_US * u64::from(place),
+                #[inline(always)]
+                |tick| {
+                    if !(waits && filling.put(link, tick)) {
+                        std::hint::cold_path();
+                        on_real_clock.push(tick, (home, id));
+                    }
+                },
+            );
         }
     }
 }
@@ -226,28 +280,14 @@ impl Network {
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
-            for (link, (home, line)) in homes.zip(lines).enumerate() {
-                prefetch_bytes(line, FETCHED_AHEAD);
-                if !(line.is_heard() && line.takes_commands()) {
-                    continue;
-                }
-                // A voter that this command may call for must be woken on time.
-                let is_summoned = summons.is_member(line.rank)
-                    && (is_news || !summons.rests(line.rank))
-                    && self.naps.has(home);
-                let waits = may_wait && line.faults & fault::HOLD == 0 && !is_summoned;
-                self.trips.cross(
-                    line.link,
-                    &mut line.last_down,
-                    sent_us + FAN_OUT_US * u64::from(down.places[link]),
-                    #[inline(always)]
-                    |tick| {
-                        if !(waits && delivery.put(link, tick)) {
-                            down.commands.push(tick, (home, id));
-                        }
-                    },
-                );
-            }
+            let wave = Wave { id, first_home: homes.start, sent_us, summons, is_news, may_wait };
+            wave.spread(
+                (lines, &down.places),
+                &mut self.trips,
+                &self.naps,
+                &mut delivery,
+                &mut down.commands,
+            );
             self.stamps.add(index, delivery);
         }
         false

@@ -43,17 +43,32 @@ pub enum Sent<'a> {
     Sealed(&'a [u8]),
 }
 
-/// What every sweep uses, and so finds in the cache.
+/// The short frames of the bundle that a sweep sends. Every sweep uses the same memory, and so finds that in the cache.
 #[derive(Default)]
-pub struct Buffers {
-    shorts: Vec<Short>,
-    /// These three never shrink. A sweep fills their start with the short frames that have arrived, and with the places of
-    /// those that have not.
-    arrived: Vec<Bytes>,
+pub struct Leaving {
+    /// Those that have arrived by then belong in it.
+    until: Tick,
+    frames: Vec<Bytes>,
     keys: Vec<Key>,
-    kept: Vec<u32>,
     /// Those of them that were sealed already, with their places.
     sealed: Vec<(usize, Bytes)>,
+}
+
+impl Leaving {
+    #[inline(always)]
+    fn add(&mut self, short: &Short) {
+        if short.is_sealed {
+            self.sealed.push((self.frames.len(), short.bytes));
+        }
+        self.frames.push(short.bytes);
+        self.keys.push(short.key);
+    }
+
+    fn seal(&mut self) -> &[Bytes] {
+        nordlicht_cipher::seal_all(&mut self.frames, &self.keys);
+        self.sealed.drain(..).for_each(|(place, bytes)| self.frames[place] = bytes);
+        &self.frames
+    }
 }
 
 /// The frames for one gateway, in the order of sending.
@@ -63,6 +78,8 @@ pub struct Lane {
     first: Tick,
     /// When its last bundle left.
     swept: Tick,
+    /// While a sweep [fills its bundle](Self::begin_bundle).
+    leaving: Option<Box<Leaving>>,
     shorts: Vec<Short>,
     others: Vec<Other>,
     /// Those of `others`, end to end.
@@ -109,22 +126,14 @@ impl Inflow {
 
     #[cold]
     fn open(&mut self, server: u16) -> usize {
-        let (shorts, others, bytes) = Default::default();
-        self.lanes.push(Lane { server, first: Tick::MAX, swept: self.swept, shorts, others, bytes });
+        let (leaving, shorts, others, bytes) = Default::default();
+        self.lanes.push(Lane { server, first: Tick::MAX, swept: self.swept, leaving, shorts, others, bytes });
         self.lanes.len() - 1
     }
 
-    /// Starts to load what [`Self::trade_memory`] copies.
+    /// Starts to load what a sweep begins with.
     pub fn prefetch(&self) {
         self.lanes.first().inspect(|lane| prefetch_all(&lane.shorts[..]));
-    }
-
-    /// Moves the first lane's short frames into the memory of `buffers`, which get the lane's. A sweep thereby fills
-    /// memory that is in the cache, and a second call gives that back.
-    pub fn trade_memory(&mut self, buffers: &mut Buffers) {
-        let Some(Lane { shorts, .. }) = self.lanes.first_mut() else { return };
-        buffers.shorts.clone_from(shorts);
-        std::mem::swap(shorts, &mut buffers.shorts);
     }
 
     /// Forgets the gateways that devices no longer send to.
@@ -139,16 +148,27 @@ impl Inflow {
 impl Lane {
     #[inline(always)]
     pub fn push_reading(&mut self, tick: Tick, link: u16, reading: &Reading, key: &Key) {
-        let draft = Short { bytes: [0; _], link, arrives: tick as u32, is_sealed: false, key: *key };
-        self.shorts.push(draft);
-        reading.draft_into(&mut self.shorts.last_mut().expect("it has just been added").bytes);
         self.first = self.first.min(tick);
+        let draft = match self.leaving.as_mut().filter(|leaving| tick <= leaving.until) {
+            Some(leaving) => {
+                leaving.keys.push(*key);
+                leaving.frames.push_mut([0; _])
+            }
+            None => {
+                let short = Short { bytes: [0; _], link, arrives: tick as u32, is_sealed: false, key: *key };
+                &mut self.shorts.push_mut(short).bytes
+            }
+        };
+        reading.draft_into(draft);
     }
 
     fn push_sealed(&mut self, tick: Tick, link: u16, frame: &[u8], copies: u8) {
         if let Some(&bytes) = frame.as_array() {
             let short = Short { bytes, link, arrives: tick as u32, is_sealed: true, key: Key([0; _]) };
-            self.shorts.extend(std::iter::repeat_n(short, copies.into()));
+            match self.leaving.as_mut().filter(|leaving| tick <= leaving.until) {
+                Some(leaving) => (0..copies).for_each(|_| leaving.add(&short)),
+                None => self.shorts.extend(std::iter::repeat_n(short, copies.into())),
+            }
         } else {
             self.others.push(Other { arrives: tick, link, len: frame.len() as u16, copies });
             self.bytes.extend_from_slice(frame);
@@ -163,29 +183,44 @@ impl Lane {
         (self.first != Tick::MAX).then_some(self.first.max(self.swept))
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.is_some()
+    }
+
     /// By how much that has put the arrival off.
     pub fn put_off(&self) -> Tick {
         self.swept.saturating_sub(self.first)
     }
 
-    /// Gives up the frames that have arrived by `now`. `heard` is shown each header with its link, some a sweep early.
-    /// `arrived` gets the frames sealed, in runs of one length, with that length and the number of copies.
+    /// Its bundle is about to leave with the frames that have arrived by `now`. Those that are still pushed go straight into that.
+    pub fn begin_bundle(&mut self, now: Tick, mut leaving: Box<Leaving>) {
+        leaving.until = now;
+        self.shorts.retain(|short| {
+            let has_arrived = short.arrives.wrapping_sub(now as u32).cast_signed() <= 0;
+            if has_arrived {
+                leaving.add(short);
+            }
+            !has_arrived
+        });
+        self.leaving = Some(leaving);
+    }
+
+    /// Gives up the frames of a bundle that has been begun, and returns its memory. `arrived` gets them sealed, in runs of one
+    /// length, with that length and the number of copies.
     #[inline(always)]
-    pub fn take(
-        &mut self,
-        now: Tick,
-        buffers: &mut Buffers,
-        mut heard: impl FnMut(u16, &[u8]),
-        mut arrived: impl FnMut(&[u8], usize, u8),
-    ) {
-        (self.first, self.swept) = (Tick::MAX, now);
-        arrived(self.take_shorts(now, buffers, &mut heard).as_flattened(), Reading::LEN, 1);
+    pub fn end_bundle(&mut self, mut arrived: impl FnMut(&[u8], usize, u8)) -> Option<Box<Leaving>> {
+        let mut leaving = self.leaving.take()?;
+        let now = leaving.until;
+        arrived(leaving.seal().as_flattened(), Reading::LEN, 1);
+        leaving.frames.clear();
+        leaving.keys.clear();
+        let wait = self.shorts.iter().map(|short| short.arrives.wrapping_sub(now as u32)).min();
+        (self.first, self.swept) = (wait.map_or(Tick::MAX, |wait| now + Tick::from(wait)), now);
         let (mut start, mut kept_bytes) = (0, 0);
-        self.others.retain(|&Other { arrives, link, len, copies }| {
+        self.others.retain(|&Other { arrives, len, copies, .. }| {
             let place = start..start + usize::from(len);
             start = place.end;
             if arrives <= now {
-                heard(link, &self.bytes[place.clone()]);
                 arrived(&self.bytes[place], len.into(), copies);
             } else {
                 self.bytes.copy_within(place, kept_bytes);
@@ -194,44 +229,7 @@ impl Lane {
             arrives > now
         });
         self.bytes.truncate(kept_bytes);
-    }
-
-    #[inline(always)]
-    fn take_shorts<'a>(
-        &mut self,
-        now: Tick,
-        Buffers { arrived, keys, kept, sealed, .. }: &'a mut Buffers,
-        mut heard: impl FnMut(u16, &[u8]),
-    ) -> &'a [Bytes] {
-        let shorts = &mut self.shorts[..];
-        if arrived.len() < shorts.len() {
-            arrived.resize(shorts.len(), [0; _]);
-            keys.resize(shorts.len(), Key([0; _]));
-            kept.resize(shorts.len(), 0);
-        }
-        let (arrived, keys, kept, mut count) = (&mut arrived[..], &mut keys[..], &mut kept[..], 0);
-        let wait = |short: &Short| short.arrives.wrapping_sub(now as u32);
-        // Whether a frame has arrived is a toss-up, so each is noted both ways.
-        for (place, short) in shorts.iter().enumerate() {
-            let has_arrived = wait(short).cast_signed() <= 0;
-            arrived[count] = short.bytes;
-            keys[count] = short.key;
-            kept[place - count] = place as u32;
-            heard(short.link, &short.bytes);
-            if short.is_sealed && has_arrived {
-                sealed.push((count, short.bytes));
-            }
-            count += usize::from(has_arrived);
-        }
-        let kept = &kept[..shorts.len() - count];
-        for (to, &from) in kept.iter().enumerate() {
-            self.first = self.first.min(now + Tick::from(wait(&shorts[from as usize])));
-            shorts[to] = shorts[from as usize];
-        }
-        self.shorts.truncate(kept.len());
-        nordlicht_cipher::seal_all(&mut arrived[..count], &keys[..count]);
-        sealed.drain(..).for_each(|(place, bytes)| arrived[place] = bytes);
-        &arrived[..count]
+        Some(leaving)
     }
 
     /// Gives up every frame, sealed, with the tick of its arrival, its link and the number of its copies.
@@ -259,8 +257,7 @@ mod tests {
 
     #[test]
     fn frames_come_out_sealed_in_order_and_never_early() {
-        let (mut inflow, start, buffers) =
-            (Inflow::default(), u64::from(u32::MAX) - 10, &mut Buffers::default());
+        let (mut inflow, start) = (Inflow::default(), u64::from(u32::MAX) - 10);
         let head = Reading::head_of(&std::array::from_fn(|index| 0xF0 - index as u8));
         let reading = Reading { head, values: Values::new(-7, 50_001, State(0x84)) };
         let key = |link: u16| Key([link as u8; 16]);
@@ -278,29 +275,30 @@ mod tests {
             };
             inflow.push(start + after, (link, 0), sent, 1);
         }
-        inflow.trade_memory(buffers);
         let mut lane = inflow.lanes.remove(0);
         let mut take = |after| {
             let mut all = Vec::new();
-            lane.take(
-                start + after,
-                buffers,
-                |_, _| {},
-                |bytes, len, _| all.extend(bytes.chunks(len).map(Vec::from)),
-            );
+            lane.begin_bundle(start + after, Box::default());
+            if after == 20 {
+                // These two are sent while the bundle is filled, and only the first is in time for it.
+                lane.push_reading(start + 20, 8, &reading, &key(8));
+                lane.push_reading(start + 22, 9, &reading, &key(9));
+            }
+            lane.end_bundle(|bytes, len, _| all.extend(bytes.chunks(len).map(Vec::from)));
             (all, lane.first().map(|tick| tick - start))
         };
         assert_eq!(take(7), (vec![], Some(8)));
-        assert_eq!(take(20), ([0, 3, 5, 6, 1].map(frame).to_vec(), Some(21)));
+        assert_eq!(take(20), ([0, 3, 5, 6, 8, 1].map(frame).to_vec(), Some(21)));
         let mut rest = Vec::new();
         lane.drain(|tick, _, bytes| rest.push((tick - start, bytes.to_vec())));
-        assert_eq!(rest, [(70, frame(2)), (30, frame(7)), (21, frame(4))]);
+        assert_eq!(rest, [(70, frame(2)), (30, frame(7)), (22, frame(9)), (21, frame(4))]);
     }
 
     #[test]
     fn a_frame_that_has_missed_its_bundle_opens_the_next_and_counts_as_late() {
-        let (mut inflow, buffers) = (Inflow::default(), &mut Buffers::default());
-        inflow.lane(0).take(100, buffers, |_, _| {}, |_, _, _| {});
+        let mut inflow = Inflow::default();
+        inflow.lane(0).begin_bundle(100, Box::default());
+        inflow.lane(0).end_bundle(|_, _, _| {});
         assert_eq!(inflow.push(93, (0, 0), Sent::Sealed(&[1; 32]), 1), 100);
         assert_eq!((inflow.lane(0).first(), inflow.lane(0).put_off()), (Some(100), 7));
     }

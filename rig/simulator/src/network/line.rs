@@ -83,6 +83,11 @@ impl Line {
         Some(self.gateway).filter(|&gateway| gateway != NO_SERVER)
     }
 
+    #[inline(always)]
+    pub fn has_gateway(&self, server: u16) -> bool {
+        self.gateway == server
+    }
+
     /// Set it to `None` whenever the device may have changed its gateway.
     pub fn set_gateway(&mut self, server: Option<u16>) {
         self.gateway = server.unwrap_or(NO_SERVER);
@@ -164,6 +169,7 @@ impl Trips {
             arrive(tick);
             return Some(arrives_us);
         }
+        std::hint::cold_path();
         let ((first, arrives_us), second) = self.queue_disorderly(link, last, sent_us)?;
         for tick in [Some(first), second].into_iter().flatten() {
             arrive(tick);
@@ -191,7 +197,8 @@ impl Trips {
         let copies = 1 + u8::from(u64::from(self.rng.u32(..)) < self.duplicate);
         let held_us = u64::from(u64::from(self.rng.u32(..)) < self.reorder) * u64::from(Fleet::REORDER_US);
         let queued = (0..copies).filter_map(|_| self.queue(link, last, sent_us));
-        let mut held = queued.map(|(tick, arrives_us)| (tick + tick_after(held_us), arrives_us + held_us));
+        let mut held =
+            queued.map(|(tick, arrives_us)| (tick + tick_after(held_us).max(1), arrives_us + held_us));
         Some((held.next()?, held.next().map(|(tick, _)| tick)))
     }
 }

@@ -29,6 +29,7 @@ use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 use self::down::Links;
 pub use self::down::{Downlinks, ESTIMATE_STEP_MHZ};
+pub use self::inlet::{Inlet, Way};
 pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
 pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
@@ -37,7 +38,6 @@ use self::ports::{MAX_DEVICES, Ports};
 pub use self::stamps::Stamps;
 pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
-use crate::wheel::Tick;
 
 /// The longest frame on the way up, but for batches, and down.
 pub const UP_BYTES: usize = Hello::LEN;
@@ -211,8 +211,8 @@ impl Network {
     }
 
     #[inline(always)]
-    pub fn take_ack(&mut self, home: u32, now: Tick) -> Option<(Tick, &[u8; ACK_BYTES])> {
-        self.letters.take(&mut self.lines[home as usize].mailbox, now)
+    pub fn fetch_letter(&self, home: u32) {
+        self.letters.prefetch(&self.lines[home as usize].mailbox);
     }
 
     /// Loses what waits for a device.

@@ -53,8 +53,22 @@ impl Naps {
         (wait <= 0).then(|| now.wrapping_add_signed(wait.into()))
     }
 
-    /// Lists the `homes` whose naps are over. Returns when the first of the others will be.
-    pub fn list_over(&self, homes: Range<u32>, now: Tick, over: &mut Vec<u32>) -> Option<Tick> {
+    /// Ends the naps that are [over](Self::over), and tells `ended` of each.
+    #[inline(always)]
+    pub fn end_all(&mut self, homes: &[u32], now: Tick, mut ended: impl FnMut(u32, Tick)) {
+        let naps = &mut self.0[..];
+        for &home in homes {
+            let (nap, wait) =
+                (naps[home as usize], naps[home as usize].wrapping_sub(now as u16).cast_signed());
+            if nap != AWAKE && wait <= 0 {
+                naps[home as usize] = AWAKE;
+                ended(home, now.wrapping_add_signed(wait.into()));
+            }
+        }
+    }
+
+    /// Lists the `homes` whose naps are over.
+    pub fn list_over(&self, homes: Range<u32>, now: Tick, over: &mut Vec<u32>) {
         let naps = &self.0[homes.start as usize..homes.end as usize];
         prefetch_all(naps);
         let mut list = |first: u32, naps: &[u16]| {
@@ -72,9 +86,13 @@ impl Naps {
             }
         }
         list(homes.end - rest.len() as u32, rest);
-        // Without their sign, the waits that are over come last.
-        let least = naps.iter().fold(u16::MAX, |least, &nap| least.min(wait(nap, now + 1).cast_unsigned()));
-        (least < i16::MAX as u16).then_some(now + 1 + Tick::from(least))
+    }
+
+    /// When the first of their naps is over.
+    pub fn first_over(&self, homes: Range<u32>, now: Tick) -> Option<Tick> {
+        let naps = &self.0[homes.start as usize..homes.end as usize];
+        let least = naps.iter().fold(i16::MAX, |least, &nap| least.min(wait(nap, now)));
+        (least < i16::MAX).then(|| now.wrapping_add_signed(least.into()))
     }
 }
 
@@ -89,8 +107,12 @@ mod tests {
             assert!(naps.begin(home, shows));
         }
         assert!(!naps.begin(7, now) && !naps.has(7) && !naps.begin(6, now) && naps.has(6));
-        assert_eq!((naps.list_over(2..99, now, &mut over), &over[..]), (Some(now + 4), &[5, 98][..]));
+        naps.list_over(2..99, now, &mut over);
+        assert_eq!(over, [5, 98]);
+        assert_eq!(
+            [2..99, 6..98, 10..60].map(|homes| naps.first_over(homes, now)),
+            [Some(now - 3), Some(now + 4), None]
+        );
         assert_eq!([5, 6, 8].map(|home| naps.over(home, now)), [Some(now - 3), None, None]);
-        assert_eq!(naps.list_over(10..60, now, &mut over), None);
     }
 }

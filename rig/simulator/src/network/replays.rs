@@ -68,36 +68,52 @@ pub(super) struct Burst {
 }
 
 pub struct Replays {
-    /// By home, up to the last that has flooded.
+    /// By home, up to the last that has flooded: its place in `kept`, or 0. Few homes flood, and new memory stalls a shard.
+    places: Vec<u32>,
+    /// The first is nobody's.
     kept: Vec<Kept>,
     pub(super) wheel: Wheel<Burst>,
 }
 
 impl Replays {
     pub fn new(now_us: u64) -> Self {
-        Self { kept: Vec::new(), wheel: Wheel::new(now_us) }
+        Self { places: Vec::new(), kept: vec![Kept::default()], wheel: Wheel::new(now_us) }
     }
 
     #[inline]
     pub fn kept(&mut self, home: u32) -> &mut Kept {
-        if self.kept.len() <= home as usize {
-            self.kept.resize_with(home as usize + 1, Kept::default);
+        if self.place(home) == 0 {
+            self.add(home);
         }
-        &mut self.kept[home as usize]
+        let place = self.place(home);
+        &mut self.kept[place]
+    }
+
+    #[cold]
+    fn add(&mut self, home: u32) {
+        self.places.resize(self.places.len().max(home as usize + 1), 0);
+        self.places[home as usize] = self.kept.len() as u32;
+        self.kept.push(Kept::default());
+    }
+
+    #[inline]
+    fn place(&self, home: u32) -> usize {
+        self.places.get(home as usize).map_or(0, |&place| place as usize)
     }
 
     pub fn forget(&mut self, home: u32) {
-        self.kept.get_mut(home as usize).map(std::mem::take);
+        let place = self.place(home);
+        self.kept[place] = Kept::default();
     }
 
     #[inline]
     pub fn prefetch_times(&self, home: u32) {
-        self.kept.get(home as usize).into_iter().for_each(prefetch_all);
+        prefetch_all(&self.kept[self.place(home)]);
     }
 
     #[inline]
     fn prefetch(&self, home: u32) {
-        self.kept.get(home as usize).inspect(|kept| prefetch_all(&kept.frames[..]));
+        prefetch_all(&self.kept[self.place(home)].frames[..]);
     }
 }
 

@@ -29,26 +29,37 @@ pub struct Delivery {
     waiting: u32,
 }
 
-impl Delivery {
+/// A delivery while its copies are put on their links.
+pub struct Filling<'a> {
+    first: Tick,
+    ticks: &'a mut [u8],
+}
+
+impl Filling<'_> {
     /// False if the link has a copy already, or this one takes too long.
     #[inline(always)]
     pub fn put(&mut self, link: usize, arrives: Tick) -> bool {
         let ticks = arrives.saturating_sub(self.first);
         let fits = ticks < NO_COPY.into() && self.ticks[link] == NO_COPY;
         if fits {
-            (self.ticks[link], self.waiting) = (ticks as u8, self.waiting + 1);
+            self.ticks[link] = ticks as u8;
         }
         fits
     }
+}
 
-    /// Takes the copy for `home`, if `when` gives something for the tick of its arrival.
+impl Delivery {
     #[inline(always)]
-    fn take<T>(&mut self, home: u32, when: impl FnOnce(Tick) -> Option<T>) -> Option<T> {
+    pub fn filling(&mut self) -> Filling<'_> {
+        Filling { first: self.first, ticks: &mut self.ticks }
+    }
+
+    /// Takes the copy for `home`, and returns the tick of its arrival.
+    fn take(&mut self, home: u32) -> Option<Tick> {
         let ticks =
             self.ticks.get_mut(home.wrapping_sub(self.first_home) as usize).filter(|it| **it != NO_COPY)?;
-        let taken = when(self.first + Tick::from(*ticks))?;
-        (*ticks, self.waiting) = (NO_COPY, self.waiting - 1);
-        Some(taken)
+        self.waiting -= 1;
+        Some(self.first + Tick::from(std::mem::replace(ticks, NO_COPY)))
     }
 }
 
@@ -85,9 +96,12 @@ impl Stamps {
         Delivery { id, renews, first_home: homes.start, first, ticks, waiting: 0 }
     }
 
-    pub fn add(&mut self, concentrator: u16, delivery: Delivery) {
-        for &ticks in delivery.ticks.iter().filter(|&&ticks| !delivery.renews && ticks != NO_COPY) {
-            self.counted[(delivery.first as usize + usize::from(ticks)) % TICKS] += 1;
+    pub fn add(&mut self, concentrator: u16, mut delivery: Delivery) {
+        delivery.waiting = delivery.ticks.iter().map(|&ticks| u32::from(ticks != NO_COPY)).sum();
+        if !delivery.renews {
+            for &ticks in delivery.ticks.iter().filter(|&&ticks| ticks != NO_COPY) {
+                self.counted[(delivery.first as usize + usize::from(ticks)) % TICKS] += 1;
+            }
         }
         let deliveries = &mut self.deliveries[usize::from(concentrator)];
         deliveries.push(delivery);
@@ -123,22 +137,37 @@ impl Stamps {
         Some(Waiting { id: deliveries[place].id, renews: deliveries[place].renews, place })
     }
 
-    /// For the command in a place: takes a home's copy if its stamp is not after a given
-    /// time, and returns the stamp.
+    /// For the command in a place: takes each home's copy if its stamp is not after the time that comes with the home. Lists
+    /// those homes in `taken` with the stamps, and returns their number. Homes of other concentrators have no copy.
     #[inline(always)]
-    pub fn taker(&mut self, concentrator: u16, place: usize) -> impl FnMut(u32, u64) -> Option<u64> {
-        let Self { deliveries, stamped, stamps_us, .. } = self;
-        let (delivery, stamped) = (&mut deliveries[usize::from(concentrator)][place], *stamped);
-        move |home, until_us| {
-            let stamp_us = |tick: Tick| (tick <= stamped).then(|| stamps_us[tick as usize % TICKS]);
-            delivery.take(home, |tick| stamp_us(tick).filter(|&stamp_us| stamp_us <= until_us))
+    pub fn take<const N: usize>(
+        &mut self,
+        (concentrator, place): (u16, usize),
+        homes: impl Iterator<Item = (u32, u64)>,
+        taken: &mut [(u32, u64); N],
+    ) -> usize {
+        let delivery = &mut self.deliveries[usize::from(concentrator)][place];
+        let (first, first_home, all, mut count) =
+            (delivery.first, delivery.first_home, &mut delivery.ticks[..], 0);
+        let stamped = (self.stamped + 1).saturating_sub(first).min(NO_COPY.into()) as u8;
+        for (home, until_us) in homes {
+            let Some(ticks) = all.get_mut(home.wrapping_sub(first_home) as usize).filter(|it| **it < stamped)
+            else {
+                continue;
+            };
+            let stamp_us = self.stamps_us[(first as usize + usize::from(*ticks)) % TICKS];
+            if stamp_us <= until_us {
+                (taken[count % N], *ticks, count) = ((home, stamp_us), NO_COPY, count + 1);
+            }
         }
+        delivery.waiting -= count as u32;
+        count
     }
 
     /// Takes all commands that wait for a home, oldest first, with the ticks of their arrival.
     pub fn take_all(&mut self, concentrator: u16, home: u32, mut each: impl FnMut(Tick, CommandId)) {
         for delivery in self.deliveries.get_mut(usize::from(concentrator)).into_iter().flatten() {
-            delivery.take(home, Some).into_iter().for_each(|arrives| each(arrives, delivery.id));
+            delivery.take(home).into_iter().for_each(|arrives| each(arrives, delivery.id));
         }
     }
 }
@@ -158,9 +187,9 @@ mod tests {
         let mut stamps = Stamps::new(us(0), 2);
         for (id, ticks) in [(7, [8, 20, 20]), (8, [9, 30, 90])] {
             let mut delivery = stamps.begin(id, id == 8, 10..13, us(1));
-            assert!(!delivery.put(0, START + 300), "it takes too long");
-            assert!((0..3).all(|link| delivery.put(link, START + ticks[link])));
-            assert!(!delivery.put(0, START + 9), "it has a copy");
+            assert!(!delivery.filling().put(0, START + 300), "it takes too long");
+            assert!((0..3).all(|link| delivery.filling().put(link, START + ticks[link])));
+            assert!(!delivery.filling().put(0, START + 9), "it has a copy");
             stamps.add(1, delivery);
         }
         stamps
@@ -169,7 +198,9 @@ mod tests {
     fn take(stamps: &mut Stamps, home: u32, until_us: u64) -> Vec<(CommandId, u64)> {
         let (mut taken, mut place) = (Vec::new(), 0);
         while let Some(Waiting { id, place: found, .. }) = stamps.next(1, place) {
-            taken.extend(stamps.taker(1, found)(home, until_us).map(|stamp_us| (id, stamp_us)));
+            let mut stamped = [(0, 0)];
+            let count = stamps.take((1, found), [(home, until_us)].into_iter(), &mut stamped);
+            taken.extend(stamped[..count].iter().map(|&(_, stamp_us)| (id, stamp_us)));
             place = found + 1;
         }
         taken
@@ -200,7 +231,7 @@ mod tests {
         assert_eq!(take(&mut stamps, 10, us(100)), [(7, us(100)), (8, us(100))]);
         // A fan-out that is worked out late gets no stamp from before then.
         let mut delivery = stamps.begin(9, false, 10..13, us(40));
-        assert!(delivery.put(0, START + 50));
+        assert!(delivery.filling().put(0, START + 50));
         stamps.add(1, delivery);
         assert_eq!(take(&mut stamps, 10, us(200)), []);
         stamps.stamp(START + 102, us(102), |_, _| {});

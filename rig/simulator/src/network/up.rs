@@ -136,13 +136,18 @@ impl Network {
         let line = &mut self.lines[home as usize];
         let concentrator = &mut self.exchange.concentrators[usize::from(line.concentrator)];
         let sweep_us = &mut self.exchange.sweep_us[usize::from(line.concentrator)];
-        let link = (home - concentrator.directory.homes.start) as u16;
+        let link = concentrator.directory.link(home);
         self.trips.cross(
             line.link,
             &mut line.last_up,
             sent_us,
             #[inline(always)]
             |tick| {
+                match sent {
+                    Sent::Reading(reading, _) => concentrator.directory.learn_seat(home, reading.head.seat),
+                    // All frames for gateways name their seat as a reading does.
+                    Sent::Sealed(frame) => concentrator.directory.learn(home, Kind::Reading, frame),
+                }
                 *sweep_us =
                     leaves_us(concentrator.inflow.push(tick, (link, server), sent, copies)).min(*sweep_us)
             },

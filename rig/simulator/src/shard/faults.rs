@@ -326,7 +326,7 @@ impl Shard {
         let Some(parsed) = down.known.get(id) else { return };
         homes[home as usize].catch_up(world, &mut down.known.reader(), home, now_us);
         if faults.let_pass(world, (home, id)) {
-            homes[home as usize].hear_rare_command(world, home, now_us, &parsed);
+            homes[home as usize].hear_command(world, home, now_us, &parsed);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Some feeders with their homes and network, which one thread at a time works on.
 
 mod boots;
+#[cfg(test)]
+mod count;
 mod faults;
 mod running;
 mod setup;

@@ -1,0 +1,143 @@
+//! A device's backlog, with what it asks about that in every wake kept at hand.
+//!
+//! A device whose acks are late or missing then costs no more than any other, however much it holds.
+
+use core::ops::Range;
+
+use crate::backlog::Status;
+use crate::{Backlog, DeviceTime, Held};
+
+/// Later than any sample.
+const NEVER_MS: u64 = 1 << 62;
+/// However long the backlog is, most acks are for so many of its newest readings.
+const NEWEST: usize = 32;
+
+#[repr(C)]
+pub(crate) struct Holding<B> {
+    oldest_ms: u64,
+    /// Every reading from this place on is [`Status::Unacked`].
+    unmarked_from: usize,
+    all: B,
+}
+
+impl<B: Backlog> Holding<B> {
+    pub fn new(empty: B) -> Self {
+        Self { oldest_ms: NEVER_MS, unmarked_from: 0, all: empty }
+    }
+
+    #[inline(always)]
+    pub fn all(&self) -> &B {
+        &self.all
+    }
+
+    #[inline(always)]
+    pub fn count(&self) -> usize {
+        self.all.count()
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.oldest_ms == NEVER_MS
+    }
+
+    #[inline(always)]
+    pub fn is_full(&self) -> bool {
+        self.all.is_full()
+    }
+
+    #[inline(always)]
+    pub fn at(&self, index: usize) -> &Held {
+        self.all.at(index)
+    }
+
+    /// The sample time of the oldest reading, or one that never comes.
+    #[inline(always)]
+    pub fn oldest_ms(&self) -> u64 {
+        debug_assert_eq!(self.oldest_ms, self.look_at_oldest());
+        self.oldest_ms
+    }
+
+    /// The place of the newest reading before `end` that has any verdict.
+    #[inline(always)]
+    pub fn newest_marked(&self, end: usize) -> Option<usize> {
+        (0..end.min(self.unmarked_from)).rfind(|&index| !self.at(index).is(Status::Unacked))
+    }
+
+    /// If not, none has a verdict.
+    #[inline(always)]
+    pub fn may_have_marks(&self) -> bool {
+        self.unmarked_from > 0
+    }
+
+    /// Shows `each` the readings in these places, oldest first, for as long as it says so.
+    #[inline(always)]
+    pub fn walk(&self, mut places: Range<usize>, mut each: impl FnMut(&Held) -> bool) {
+        while !places.is_empty() {
+            let run = self.all.run_from(places.start);
+            for held in &run[..run.len().min(places.len())] {
+                if !each(held) {
+                    return;
+                }
+            }
+            places.start += run.len();
+        }
+    }
+
+    /// The place of the first reading taken at or after `time_ms`.
+    #[inline(always)]
+    pub fn first_from(&self, time_ms: u64) -> usize {
+        if self.oldest_ms >= time_ms || self.is_empty() { 0 } else { self.search(time_ms) }
+    }
+
+    #[inline(never)]
+    fn search(&self, time_ms: u64) -> usize {
+        let (mut low, mut high) = (0, self.count());
+        if self.at(high - 1).time_ms() < time_ms {
+            return high;
+        }
+        if high > NEWEST && self.at(high - NEWEST).time_ms() < time_ms {
+            low = high - NEWEST;
+        }
+        while low < high {
+            let middle = (low + high) / 2;
+            if self.at(middle).time_ms() < time_ms { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+
+    #[inline(always)]
+    pub fn push_newest(&mut self, held: Held) {
+        if self.is_empty() {
+            self.oldest_ms = held.time_ms();
+        }
+        self.all.push_newest(held);
+    }
+
+    #[inline(always)]
+    pub fn drop_oldest(&mut self, count: usize) {
+        self.all.drop_several(count);
+        (self.oldest_ms, self.unmarked_from) =
+            (self.look_at_oldest(), self.unmarked_from.saturating_sub(count));
+    }
+
+    #[inline(always)]
+    pub fn mark(&mut self, index: usize, status: Status) {
+        self.all.at_mut(index).mark(status);
+        self.unmarked_from = self.unmarked_from.max(index + 1);
+    }
+
+    #[inline(always)]
+    pub fn set_sent(&mut self, index: usize, now: DeviceTime) {
+        self.all.at_mut(index).set_sent(now);
+    }
+
+    pub fn set_time_ms(&mut self, index: usize, time_ms: u64) {
+        self.all.at_mut(index).set_time_ms(time_ms);
+        self.oldest_ms = self.look_at_oldest();
+    }
+
+    #[inline(always)]
+    fn look_at_oldest(&self) -> u64 {
+        if self.count() == 0 { NEVER_MS } else { self.at(0).time_ms() }
+    }
+}

@@ -1,0 +1,42 @@
+//! Fleets to count instructions with, as `journal/simulator-columns.md` does. They check only that they have worked.
+
+use nordlicht_scenario::DeviceEffect;
+use nordlicht_wire::Interval;
+
+use super::stage::Stage;
+
+const DEVICES: u32 = 5000;
+
+/// Give it to callgrind's `--toggle-collect`.
+#[inline(never)]
+fn counted(stage: &mut Stage) {
+    stage.run_ms(8000);
+}
+
+fn play(effects: &[DeviceEffect]) {
+    let mut stage = Stage::new(&format!("devices = {DEVICES}\nfeeders = 3"));
+    stage.run_ms(3000);
+    stage.start();
+    (0..).zip(effects).for_each(|(id, &effect)| stage.strike(id, 0..DEVICES, effect));
+    stage.run_ms(if effects.len() > 1 { 3000 } else { 400 });
+    counted(&mut stage);
+    assert!(stage.finish().summary.sampled > 40 * u64::from(DEVICES));
+}
+
+#[test]
+#[ignore = "it is for measuring"]
+fn calm() {
+    play(&[]);
+}
+
+#[test]
+#[ignore = "it is for measuring"]
+fn heatwave() {
+    play(&[DeviceEffect::Rate { interval: Interval::Ms50 }, DeviceEffect::Overload { factor: 1.2 }]);
+}
+
+#[test]
+#[ignore = "it is for measuring"]
+fn without_acks() {
+    play(&[DeviceEffect::DropAcks]);
+}
