@@ -71,6 +71,15 @@ impl Held {
         self.values().print(self.time_ms(), self.interval())
     }
 
+    /// The low byte of [`Self::print`], which takes no hash under 200 ms.
+    #[inline(always)]
+    pub(crate) fn low_print(&self) -> u8 {
+        match self.interval() {
+            Interval::Ms200 => self.print() as u8,
+            _ => self.values().print(0, Interval::Ms50) as u8,
+        }
+    }
+
     pub(crate) fn set_time_ms(&mut self, time_ms: u64) {
         self.times = time_ms << 16 | self.times & 0xFFFF;
     }

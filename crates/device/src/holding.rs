@@ -9,8 +9,6 @@ use crate::{Backlog, DeviceTime, Held};
 
 /// Later than any sample.
 const NEVER_MS: u64 = 1 << 62;
-/// However long the backlog is, most acks are for so many of its newest readings.
-const NEWEST: usize = 32;
 
 #[repr(C)]
 pub(crate) struct Holding<B> {
@@ -63,6 +61,27 @@ impl<B: Backlog> Holding<B> {
         (0..end.min(self.unmarked_from)).rfind(|&index| !self.at(index).is(Status::Unacked))
     }
 
+    /// The place from which on no reading is settled.
+    #[inline(always)]
+    pub fn unsettled_from(&self) -> usize {
+        (0..self.unmarked_from).rfind(|&index| self.at(index).is_settled()).map_or(0, |index| index + 1)
+    }
+
+    /// How many readings in these places pass the test, up to `most`.
+    #[inline(always)]
+    pub fn count_up_to(&self, most: usize, places: Range<usize>, test: impl Fn(&Held) -> bool) -> usize {
+        let mut count = 0;
+        self.walk(
+            places,
+            #[inline(always)]
+            |held| {
+                count += usize::from(test(held));
+                count < most
+            },
+        );
+        count
+    }
+
     /// If not, none has a verdict.
     #[inline(always)]
     pub fn may_have_marks(&self) -> bool {
@@ -92,11 +111,13 @@ impl<B: Backlog> Holding<B> {
     #[inline(never)]
     fn search(&self, time_ms: u64) -> usize {
         let (mut low, mut high) = (0, self.count());
-        if self.at(high - 1).time_ms() < time_ms {
-            return high;
-        }
-        if high > NEWEST && self.at(high - NEWEST).time_ms() < time_ms {
-            low = high - NEWEST;
+        let newest = self.at(high - 1);
+        let Some(before_ms) = newest.time_ms().checked_sub(time_ms) else { return high };
+        // Readings are mostly one interval apart, and each look at a long backlog is a trip to memory.
+        let guess =
+            (high - 1).saturating_sub((before_ms / u64::from(newest.interval().ms())) as usize).max(1);
+        for place in [guess - 1, guess].into_iter().filter(|&place| place < self.count()) {
+            if self.at(place).time_ms() < time_ms { low = place + 1 } else { high = high.min(place) }
         }
         while low < high {
             let middle = (low + high) / 2;

@@ -6,11 +6,11 @@
 use core::borrow::BorrowMut;
 use core::ops::Range;
 
-use nordlicht_wire::{Ack, Refusal, Stretch, Summary, Verdict, Window};
+use nordlicht_wire::{Ack, Interval, Refusal, Stretch, Summary, Verdict, Window};
 
 use super::{Contacts, Device, LOST_MS, Way};
 use crate::backlog::Status;
-use crate::{Backlog, DeviceTime, Event};
+use crate::{Backlog, DeviceTime, Event, Held};
 
 /// After a carried reading is refused, the next waits so long.
 const CARRY_AGAIN_MS: u64 = 60_000;
@@ -131,9 +131,26 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         is_of_gone: bool,
     ) -> Option<(u32, Option<Range<usize>>)> {
         let covers = |window, slot| summary.covers(window, slot);
-        // Behind a lost reading lie many settled ones, whose prints would then be worked out for nothing.
-        if !is_of_gone && !self.awaits_any(windows.clone(), covers) {
-            return None;
+        let places = self.backlog.first_from(windows.start.start_ms())
+            ..self.backlog.first_from(windows.end.start_ms());
+        let is_covered = |held: &Held| covers(held.window(), held.slot());
+        // Behind a lost reading lie many settled ones, whose prints would be worked out for nothing, ack after ack.
+        if self.backlog.count_up_to(1, places.clone(), |held| !held.is_settled() && is_covered(held)) == 0 {
+            is_of_gone.then_some(())?;
+        } else if self.backlog.at(places.start).interval() != Interval::Ms200 {
+            // The fingerprint's low byte counts such readings, and so shows that one is missing.
+            let mut beyond = summary.fingerprint.wrapping_sub(self.gone.of(stretch)) as u8;
+            self.backlog.walk(
+                places,
+                #[inline(always)]
+                |held| {
+                    if is_covered(held) && !held.is(Status::Refused) {
+                        beyond = beyond.wrapping_sub(held.low_print());
+                    }
+                    true
+                },
+            );
+            (beyond == 0).then_some(())?;
         }
         let held = self.covered(windows, covers);
         let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
@@ -148,16 +165,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             #[inline(always)]
             |window, slot| ack.covers(window, slot),
         )
-    }
-
-    /// Whether any covered reading of these windows has no verdict.
-    #[inline(always)]
-    fn awaits_any(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> bool {
-        let places = self.backlog.first_from(windows.start.start_ms())..self.backlog.count();
-        let mut held = places
-            .map(|index| self.backlog.at(index))
-            .take_while(|held| held.time_ms() < windows.end.start_ms());
-        held.any(|held| !held.is_settled() && covers(held.window(), held.slot()))
     }
 
     #[inline(always)]

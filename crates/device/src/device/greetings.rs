@@ -93,8 +93,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(never)]
     fn has_overdue(&self, time_ms: u64, for_ms: u64) -> bool {
         let is_due = |held: &Held| self.is_overdue(held, time_ms, for_ms);
-        let newest_first = (0..self.backlog.count()).rev().map(|index| self.backlog.at(index));
-        is_due(self.backlog.at(0)) && newest_first.take_while(|held| !held.is_settled()).any(is_due)
+        let unsettled =
+            (self.backlog.unsettled_from()..self.backlog.count()).map(|index| self.backlog.at(index));
+        (!self.batcher.is_on || is_due(self.backlog.at(0)))
+            && unsettled.take_while(|held| held.time_ms() + for_ms <= time_ms).any(is_due)
     }
 
     /// Whether a lack of acks may make it greet by then, or try the way past its concentrator.

@@ -58,10 +58,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> PlainWake<'_, B, C> {
         if device.backlog.is_empty() {
             device.last_ack = now;
         }
-        match (has_chores, lacks_acks) {
-            (false, false) => device.report_in -= u8::from(slot.leads),
-            (false, true) => device.report_soon(),
-            (true, _) => {}
+        if has_chores || lacks_acks {
+            core::hint::cold_path();
+            if !has_chores {
+                device.report_soon();
+            }
+        } else {
+            device.report_in -= u8::from(slot.leads);
         }
         let (values, is_checked) =
             device.check(now, Values::new(power_w, frequency_mhz, state), true, |orders| orders.order.mode());

@@ -64,7 +64,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     ) -> (Values, bool) {
         let is_checked = shows_frequency(&values) && self.orders.on_sample(now, values.frequency_mhz);
         if values.state.mode() != Mode::Fault && can_follow {
-            values.state = values.state.with_mode(mode(&self.orders));
+            values.state = match mode(&self.orders) {
+                // As a constant, the usual one takes a third of the instructions.
+                Mode::Following => values.state.with_mode(Mode::Following),
+                other => {
+                    core::hint::cold_path();
+                    values.state.with_mode(other)
+                }
+            };
         }
         (values, is_checked)
     }

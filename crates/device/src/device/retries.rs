@@ -52,7 +52,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let is_lost = |held: &Held| !held.is_settled() && held.ms_since_sent(now) >= sent_ms;
-        let burst = (0..end).filter(|&index| is_lost(self.backlog.at(index))).take(BURST).count();
+        let burst = self.backlog.count_up_to(BURST, 0..end, is_lost);
         if burst > 0 {
             let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
             let due = |burst: usize| {

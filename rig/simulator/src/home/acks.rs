@@ -1,5 +1,6 @@
 //! Gives devices their acks, and tells the record what those have settled.
 
+use archmage::autoversion;
 use nordlicht_device::Event;
 use nordlicht_record::Outcome;
 use nordlicht_wire::{Ack, Key};
@@ -41,19 +42,26 @@ impl Mail {
     }
 
     #[inline(never)]
-    fn deliver(&mut self, mut homes: Homes, world: &mut World) {
+    fn deliver(&mut self, homes: Homes, world: &mut World) {
         let mut bodies = [None; ROUND];
         nordlicht_cipher::open_all(&self.frames, &self.keys, &mut bodies[..self.frames.len()]);
-        for ((&(index, at_us), frame), body) in self.arrivals.iter().zip(&self.frames).zip(&bodies) {
+        self.pass_on(&bodies, homes, world);
+        self.arrivals.clear();
+        self.frames.clear();
+        self.keys.clear();
+    }
+
+    #[autoversion(v3)]
+    #[inline(never)]
+    fn pass_on(&self, bodies: &[Option<[u8; Ack::BODY]>], homes: Homes, world: &mut World) {
+        let mut homes = homes;
+        for ((&(index, at_us), frame), body) in self.arrivals.iter().zip(&self.frames).zip(bodies) {
             if let Some(body) = body
                 && let Ok(ack) = Ack::from_body(frame, body)
             {
                 homes.at(index).take_ack(world, index, at_us, &ack);
             }
         }
-        self.arrivals.clear();
-        self.frames.clear();
-        self.keys.clear();
     }
 }
 

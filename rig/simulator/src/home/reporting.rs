@@ -1,33 +1,33 @@
 //! Takes the samples of devices that follow a command and report through their concentrators, which is most of the work.
 //!
-//! It takes the steps of [`sampling`](super::sampling) that such a device needs, in three loops: all sample, all send, and all
+//! It takes the steps of [`sampling`](super::sampling) that such a device needs, in short loops: all sample, all send, all nap, and all
 //! are recorded. Each is a function of its own that makes no call, so its values stay in registers. Whatever else a home may
 //! need is left until the loops have ended.
 
 use std::hint::cold_path;
 
+use archmage::autoversion;
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::{Sample, Taken};
 use nordlicht_scenario::Gaussian;
+use nordlicht_wire::Key;
 
-use super::round::{Few, Homes, Round, Visit};
+use super::round::{Few, Homes, ROUND, Round, Visit};
 use super::sampling::{MAX_CATCH_UP_US, Times};
 use super::waking::QUIET_US;
 use super::{Home, World};
 use crate::grid::{Shown, Stretch, TrueGrid};
-use crate::network::{Inlet, Line, Way, fault};
+use crate::network::{Line, Way, fault};
 
-/// In the place of a next sample's time: the home has a [`Sequel`].
-const NO_NAP: u64 = u64::MAX;
-
-/// A home that has reported, and can't simply nap again.
-struct Sequel {
-    index: u32,
-    at_us: u64,
-    due_us: u64,
-    is_checked: bool,
-    chores: Option<Chores>,
-    must_move: bool,
+/// What is left of a visit. The homes take their turns in the order of their visits, as with the general wake alone, since
+/// that decides whose hello a concentrator holds back.
+enum Sequel {
+    /// It needs the general wake.
+    Wake(Visit),
+    /// It has reported, and its nap could not be noted.
+    Plan(Visit),
+    /// It has reported, and can't simply nap again.
+    Finish { index: u32, at_us: u64, due_us: u64, is_checked: bool, chores: Option<Chores>, must_move: bool },
 }
 
 /// What neighbours' samples share.
@@ -41,79 +41,115 @@ struct Scene<'a> {
 }
 
 /// A round's samples.
-#[derive(Default)]
 struct Samples {
     taken: Few<Taken>,
-    /// For each of those, when the next is due.
-    next_us: Few<u64>,
+    /// The key of each of those.
+    keys: [Key; ROUND],
+    /// The homes that can nap again, and when their next samples are due.
+    naps: Few<(u32, u64)>,
     sequels: Few<Sequel>,
+    /// So many of the readings can't be acked.
+    unreachable: u64,
 }
 
-/// Leaves in `others` the visits that it can't make.
+/// Makes the visits, whose commands and acks have been read.
 #[inline(never)]
-pub fn report<'a>(
+pub fn report(mut homes: Homes, world: &mut World, visits: &[Visit], round: &mut Round) {
+    let samples = &mut Samples {
+        taken: Few::new(),
+        keys: [Key([0; _]); _],
+        naps: Few::new(),
+        sequels: Few::new(),
+        unreachable: 0,
+    };
+    if report_plainly(homes.borrow(), world, visits, round, samples).is_none() {
+        round.next.iter().for_each(|&index| homes.fetch(&world.network.lines, &world.recorder, index));
+        samples.sequels.extend(visits.iter().copied().map(Sequel::Wake));
+    }
+    for sequel in &samples.sequels {
+        if let Sequel::Wake(Visit { index, .. }) | Sequel::Finish { index, chores: Some(_), .. } = *sequel {
+            homes.at(index).prefetch_contacts();
+        }
+    }
+    for sequel in &samples.sequels {
+        match *sequel {
+            Sequel::Wake(ref visit) => homes.at(visit.index).wake(world, visit, round),
+            Sequel::Plan(Visit { index, at_us, .. }) => round.plan(homes.at(index), world, index, at_us),
+            Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move } => {
+                let home = homes.at(index);
+                if is_checked && let Some(order) = home.device.order(home.household.clock.read(due_us)) {
+                    home.household.on_checked(world, index, due_us, order);
+                }
+                if let Some(chores) = chores {
+                    home.do_chores(world, index, Times { now_us: round.now_us, at_us, due_us }, chores);
+                }
+                if must_move {
+                    home.move_level(world, index, due_us);
+                }
+                round.plan(home, world, index, at_us);
+            }
+        }
+    }
+}
+
+/// `None` if it has done nothing, since the first home's readings take another way.
+#[inline(always)]
+fn report_plainly(
     mut homes: Homes,
     world: &mut World,
-    visits: &'a [Visit],
+    visits: &[Visit],
     round: &mut Round,
-    others: &mut Few<&'a Visit>,
-) {
+    samples: &mut Samples,
+) -> Option<()> {
     #[cfg(test)]
-    if world.wakes_all_fully {
-        return others.extend(visits);
-    }
+    (!world.wakes_all_fully).then_some(())?;
     let World { network, grid, recorder, status, gaussian, factory, overload_w, sample_until_us, .. } = world;
     // An island sees at once what a sample makes a battery do.
-    let inlet = visits.first().filter(|_| !grid.has_island).and_then(|first| network.inlet(first.index));
-    let Some(mut inlet) = inlet else {
-        round.next.iter().for_each(|&index| homes.fetch(&network.lines, recorder, index));
-        return others.extend(visits);
-    };
+    let mut inlet = network.inlet(visits.first().filter(|_| !grid.has_island)?.index)?;
     // Neighbours share their zone. No nap is made up for as late as a minute.
     let stretch = grid.stretch(
         homes.at(visits[0].index).household.zone,
         round.now_us.saturating_sub(60_000_000)..=round.now_us,
     );
-    let (battery_wh, until_us, samples) = (factory.battery_wh, *sample_until_us, &mut Samples::default());
+    let (battery_wh, until_us) = (factory.battery_wh, *sample_until_us);
     let scene = Scene { way: inlet.way, stretch, gaussian, overload_w, battery_wh, until_us };
-    sample_all(homes.borrow(), (inlet.lines(), grid), &scene, (visits, round.next), samples, others);
-    status.live.unacked += send_all(homes.borrow(), &mut inlet, samples, round);
+    sample_all(homes.borrow(), inlet.lines(), grid, &scene, visits, round.next, samples);
+    inlet.send(&mut samples.taken, &samples.keys);
+    let all_nap = inlet.nap(&samples.naps);
+    inlet.fetch_letters(round.next);
+    status.live.unacked += samples.taken.len() as u64 - samples.unreachable;
     status.live.sampled += samples.taken.len() as u64;
     inlet.close();
+    for &(index, next_us) in samples.naps.iter().filter(|&&(_, next_us)| !all_nap || next_us <= round.now_us)
+    {
+        if !network.naps.has(index) {
+            samples
+                .sequels
+                .extend(visits.iter().filter(|visit| visit.index == index).copied().map(Sequel::Plan));
+        } else if next_us <= round.now_us {
+            round.behind.push(index);
+        }
+    }
     if let Some(recorder) = recorder {
         round.next.iter().for_each(|&index| Homes::fetch_record(recorder, index));
         recorder.sampled_all(&samples.taken);
     }
-
-    for sequel in samples.sequels.iter().filter(|sequel| sequel.chores.is_some()) {
-        homes.at(sequel.index).prefetch_contacts();
-    }
-    for &Sequel { index, at_us, due_us, is_checked, chores, must_move } in &samples.sequels {
-        let home = homes.at(index);
-        if is_checked && let Some(order) = home.device.order(home.household.clock.read(due_us)) {
-            home.household.on_checked(world, index, due_us, order);
-        }
-        if let Some(chores) = chores {
-            home.do_chores(world, index, Times { now_us: round.now_us, at_us, due_us }, chores);
-        }
-        if must_move {
-            home.move_level(world, index, due_us);
-        }
-        round.plan(home, world, index, at_us);
-    }
+    Some(())
 }
 
 /// Fetches the `next` homes meanwhile.
+#[autoversion(v3)]
 #[inline(never)]
-fn sample_all<'a>(
-    mut homes: Homes,
-    (lines, grid): (&[Line], &mut TrueGrid),
+fn sample_all(
+    homes: Homes,
+    lines: &[Line],
+    grid: &mut TrueGrid,
     scene: &Scene,
-    (visits, next): (&'a [Visit], &[u32]),
+    visits: &[Visit],
+    next: &[u32],
     samples: &mut Samples,
-    others: &mut Few<&'a Visit>,
 ) {
-    let mut next = next.iter();
+    let (mut homes, mut next) = (homes, next.iter());
     for visit in visits {
         if let Some(&index) = next.next() {
             homes.fetch_home(lines, index);
@@ -124,7 +160,7 @@ fn sample_all<'a>(
             .is_none()
         {
             cold_path();
-            others.push(visit);
+            samples.sequels.push(Sequel::Wake(*visit));
         }
     }
     next.for_each(|&index| homes.fetch_home(lines, index));
@@ -172,41 +208,18 @@ impl Home {
         let (true_power_w, must_move) = (measured.true_power_w, measured.must_move);
         let sample =
             Sample { scheduled_us: due_us, now_us: at_us, honest: true, arrives_us: None, true_power_w };
+        samples.keys[samples.taken.len() % ROUND] = *device.telemetry_key();
+        if line.faults & fault::UNREACHABLE != 0 {
+            cold_path();
+            samples.unreachable += 1;
+        }
         samples.taken.push(Taken { device: index, reading, sample });
         if !is_checked && !must_move && (pause_us + QUIET_US).cast_signed() < quiet_us {
-            samples.next_us.push(due_us + pause_us);
+            samples.naps.push((index, due_us + pause_us));
         } else {
             cold_path();
-            samples.next_us.push(NO_NAP);
-            samples.sequels.push(Sequel { index, at_us, due_us, is_checked, chores, must_move });
+            samples.sequels.push(Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move });
         }
         Some(())
     }
-}
-
-/// Sends the readings, and lets their devices nap. Returns how many of them can be acked.
-#[inline(never)]
-fn send_all(mut homes: Homes, inlet: &mut Inlet, samples: &mut Samples, round: &mut Round) -> u64 {
-    let (Samples { taken, next_us, sequels }, mut unreachable) = (samples, 0);
-    for (&mut Taken { device: index, ref reading, ref mut sample }, &next_us) in
-        taken.iter_mut().zip(&*next_us)
-    {
-        let mut sender = inlet.sender(index);
-        unreachable += u64::from(sender.faults() & fault::UNREACHABLE != 0);
-        sample.arrives_us =
-            sender.send_new(sample.scheduled_us, reading, homes.at(index).device.telemetry_key());
-        if next_us == NO_NAP {
-            continue;
-        }
-        if !sender.nap(next_us) {
-            cold_path();
-            let (at_us, due_us) = (sample.now_us, sample.scheduled_us);
-            sequels.push(Sequel { index, at_us, due_us, is_checked: false, chores: None, must_move: false });
-        } else if next_us <= round.now_us {
-            cold_path();
-            round.behind.push(index);
-        }
-    }
-    round.next.iter().for_each(|&index| inlet.fetch_letter(index));
-    taken.len() as u64 - unreachable
 }

@@ -63,6 +63,7 @@ impl<'a> Homes<'a> {
 }
 
 /// One wake of one home.
+#[derive(Clone, Copy)]
 pub struct Visit {
     pub index: u32,
     /// The time at which it counts as made, and by how much that is late.
@@ -92,10 +93,7 @@ impl Round<'_> {
     pub fn play(mut self, homes: &mut Homes, world: &mut World, known: &mut Reader, visits: &[Visit]) {
         obeying::read_commands(homes.borrow(), world, known, visits);
         acks::read(homes.borrow(), world, visits);
-        let mut others = Few::new();
-        reporting::report(homes.borrow(), world, visits, &mut self, &mut others);
-        others.iter().for_each(|visit| homes.at(visit.index).prefetch_contacts());
-        others.iter().for_each(|visit| homes.at(visit.index).wake(world, visit, &mut self));
+        reporting::report(homes.borrow(), world, visits, &mut self);
     }
 
     /// Lets a device that has just been woken nap, or sets its alarm.

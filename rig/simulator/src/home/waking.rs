@@ -67,6 +67,7 @@ pub fn end_naps(
         napping = rest;
         if napping.is_empty() {
             again = std::mem::take(&mut behind);
+            again.sort_unstable();
             napping = &again;
         }
     }

@@ -82,7 +82,7 @@ impl Directory {
     }
 
     #[inline]
-    fn is_original(&self, seat: Seat) -> bool {
+    pub fn is_original(&self, seat: Seat) -> bool {
         seat.feeder == self.feeder && (seat.index as usize) < self.by_seat.len()
     }
 

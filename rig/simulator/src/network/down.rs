@@ -1,5 +1,6 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
+use archmage::autoversion;
 use nordlicht_core::Mono;
 use nordlicht_runtime::{prefetch, prefetch_bytes};
 use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
@@ -131,10 +132,12 @@ struct Wave {
 
 impl Wave {
     /// Puts a copy on each line, which has its turn in the given place. It goes into `delivery` if it can wait for a stamp.
+    #[autoversion(v3)]
     #[inline(never)]
     fn spread(
         &self,
-        (lines, places): (&mut [Line], &[u16]),
+        lines: &mut [Line],
+        places: &[u16],
         trips: &mut Trips,
         naps: &Naps,
         delivery: &mut Delivery,
@@ -281,13 +284,7 @@ impl Network {
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
             let wave = Wave { id, first_home: homes.start, sent_us, summons, is_news, may_wait };
-            wave.spread(
-                (lines, &down.places),
-                &mut self.trips,
-                &self.naps,
-                &mut delivery,
-                &mut down.commands,
-            );
+            wave.spread(lines, &down.places, &mut self.trips, &self.naps, &mut delivery, &mut down.commands);
             self.stamps.add(index, delivery);
         }
         false

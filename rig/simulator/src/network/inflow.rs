@@ -48,26 +48,41 @@ pub enum Sent<'a> {
 pub struct Leaving {
     /// Those that have arrived by then belong in it.
     until: Tick,
+    /// These two never shrink. The bundle has the first `count`.
     frames: Vec<Bytes>,
     keys: Vec<Key>,
+    count: usize,
     /// Those of them that were sealed already, with their places.
     sealed: Vec<(usize, Bytes)>,
 }
 
 impl Leaving {
+    /// The places of so many more frames.
+    #[inline(always)]
+    fn room(&mut self, more: usize) -> impl Iterator<Item = (&mut Bytes, &mut Key)> {
+        let end = self.count + more;
+        if self.frames.len() < end {
+            self.frames.resize(2 * end, [0; _]);
+            self.keys.resize(2 * end, Key([0; _]));
+        }
+        self.frames[self.count..end].iter_mut().zip(&mut self.keys[self.count..end])
+    }
+
     #[inline(always)]
     fn add(&mut self, short: &Short) {
         if short.is_sealed {
-            self.sealed.push((self.frames.len(), short.bytes));
+            self.sealed.push((self.count, short.bytes));
         }
-        self.frames.push(short.bytes);
-        self.keys.push(short.key);
+        self.room(1).for_each(|(frame, key)| (*frame, *key) = (short.bytes, short.key));
+        self.count += 1;
     }
 
+    /// Empties it.
     fn seal(&mut self) -> &[Bytes] {
-        nordlicht_cipher::seal_all(&mut self.frames, &self.keys);
-        self.sealed.drain(..).for_each(|(place, bytes)| self.frames[place] = bytes);
-        &self.frames
+        let frames = &mut self.frames[..std::mem::take(&mut self.count)];
+        nordlicht_cipher::seal_all(frames, &self.keys[..frames.len()]);
+        self.sealed.drain(..).for_each(|(place, bytes)| frames[place] = bytes);
+        frames
     }
 }
 
@@ -148,18 +163,36 @@ impl Inflow {
 impl Lane {
     #[inline(always)]
     pub fn push_reading(&mut self, tick: Tick, link: u16, reading: &Reading, key: &Key) {
-        self.first = self.first.min(tick);
-        let draft = match self.leaving.as_mut().filter(|leaving| tick <= leaving.until) {
-            Some(leaving) => {
-                leaving.keys.push(*key);
-                leaving.frames.push_mut([0; _])
-            }
-            None => {
+        self.push_readings(1, [(tick, link, reading, key)].into_iter());
+    }
+
+    /// At most `most`, each with the tick of its arrival and its link.
+    #[inline(always)]
+    pub fn push_readings<'a>(
+        &mut self,
+        most: usize,
+        all: impl Iterator<Item = (Tick, u16, &'a Reading, &'a Key)>,
+    ) {
+        let none = &mut Leaving::default();
+        let (leaving, most) = self.leaving.as_deref_mut().map_or((none, 0), |leaving| (leaving, most));
+        let (until, mut first, mut count) = (leaving.until, self.first, leaving.count);
+        let mut room = leaving.room(most);
+        for (tick, link, reading, key) in all {
+            first = first.min(tick);
+            let draft = if tick <= until
+                && let Some((draft, its_key)) = room.next()
+            {
+                (*its_key, count) = (*key, count + 1);
+                draft
+            } else {
+                std::hint::cold_path();
                 let short = Short { bytes: [0; _], link, arrives: tick as u32, is_sealed: false, key: *key };
                 &mut self.shorts.push_mut(short).bytes
-            }
-        };
-        reading.draft_into(draft);
+            };
+            reading.draft_into(draft);
+        }
+        drop(room);
+        (self.first, leaving.count) = (first, count);
     }
 
     fn push_sealed(&mut self, tick: Tick, link: u16, frame: &[u8], copies: u8) {
@@ -212,8 +245,6 @@ impl Lane {
         let mut leaving = self.leaving.take()?;
         let now = leaving.until;
         arrived(leaving.seal().as_flattened(), Reading::LEN, 1);
-        leaving.frames.clear();
-        leaving.keys.clear();
         let wait = self.shorts.iter().map(|short| short.arrives.wrapping_sub(now as u32)).min();
         (self.first, self.swept) = (wait.map_or(Tick::MAX, |wait| now + Tick::from(wait)), now);
         let (mut start, mut kept_bytes) = (0, 0);

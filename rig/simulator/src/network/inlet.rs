@@ -1,11 +1,19 @@
 //! The way up that neighbours share: through one concentrator to one gateway. It is looked up once for all of them.
 
-use nordlicht_wire::{Key, Reading};
+use std::hint::cold_path;
+
+use archmage::autoversion;
+use nordlicht_record::Taken;
+use nordlicht_wire::Key;
 
 use super::bundling::leaves_us;
 use super::inflow::Lane;
 use super::{Directory, Letters, Line, Naps, Network, Trips};
+use crate::home::{Few, ROUND};
 use crate::wheel::{Tick, tick_after};
+
+/// The frame is lost.
+const NEVER: Tick = Tick::MAX;
 
 #[derive(Clone, Copy)]
 pub struct Way {
@@ -27,26 +35,14 @@ pub struct Inlet<'a> {
     pub way: Way,
     lines: &'a mut [Line],
     letters: &'a Letters,
-    shared: Shared<'a>,
-    /// When bundles last left.
-    swept: Tick,
-    sweep_us: &'a mut u64,
-}
-
-struct Shared<'a> {
     naps: &'a mut Naps,
     trips: &'a mut Trips,
     lane: &'a mut Lane,
     directory: &'a mut Directory,
-    /// The earliest end of the naps that the inlet has begun.
+    /// When bundles last left, and the earliest end of the naps that it has begun.
+    swept: Tick,
     shows: Tick,
-}
-
-/// One home's use of an inlet.
-pub struct Sender<'s, 'a> {
-    home: u32,
-    line: &'s mut Line,
-    shared: &'s mut Shared<'a>,
+    sweep_us: &'a mut u64,
 }
 
 impl Network {
@@ -59,65 +55,99 @@ impl Network {
         let index = usize::from(way.concentrator);
         let concentrator = exchange.concentrators.get_mut(index).filter(|it| it.takes_inflow())?;
         let (swept, directory) = (concentrator.inflow.swept, &mut concentrator.directory);
-        let shared =
-            Shared { naps, trips, lane: concentrator.inflow.lane(way.gateway), directory, shows: Tick::MAX };
-        Some(Inlet { way, lines, letters, shared, swept, sweep_us: &mut exchange.sweep_us[index] })
+        let (lane, sweep_us) = (concentrator.inflow.lane(way.gateway), &mut exchange.sweep_us[index]);
+        Some(Inlet { way, lines, letters, naps, trips, lane, directory, swept, shows: Tick::MAX, sweep_us })
     }
 }
 
-impl<'a> Inlet<'a> {
+impl Inlet<'_> {
     #[inline(always)]
     pub fn lines(&self) -> &[Line] {
         self.lines
     }
 
     #[inline(always)]
-    pub fn fetch_letter(&self, home: u32) {
-        self.letters.prefetch(&self.lines[home as usize].mailbox);
+    pub fn fetch_letters(&self, homes: &[u32]) {
+        homes.iter().for_each(|&home| self.letters.prefetch(&self.lines[home as usize].mailbox));
     }
 
+    /// Sends readings that their devices hold from now on, and notes in each sample when it will have crossed.
     #[inline(always)]
-    pub fn sender(&mut self, home: u32) -> Sender<'_, 'a> {
-        Sender { home, line: &mut self.lines[home as usize], shared: &mut self.shared }
+    pub fn send(&mut self, taken: &mut [Taken], keys: &[Key; ROUND]) {
+        let (mut ticks, mut copies) = ([NEVER; ROUND], Few::new());
+        cross_all(self.lines, self.trips, taken, &mut ticks, &mut copies);
+        push_all(self.lane, self.directory, taken, keys, &ticks);
+        for (place, tick) in copies {
+            push_all(self.lane, self.directory, &taken[place..=place], &keys[place..], &[tick]);
+        }
+    }
+
+    /// Lets devices nap through their samples at these times. Says whether all could: see [`Naps::begin`].
+    #[inline(never)]
+    pub fn nap(&mut self, next: &[(u32, u64)]) -> bool {
+        let (lines, trips, mut first) = (&*self.lines, &*self.trips, self.shows);
+        let shows = |&(home, due_us): &(u32, u64)| {
+            let shows = tick_after(due_us) + trips.least(lines[home as usize].link);
+            first = first.min(shows);
+            (home, shows)
+        };
+        let all_nap = self.naps.begin_all(next.iter().map(shows));
+        self.shows = first;
+        all_nap
     }
 
     /// Has the concentrator swept when that is due.
     #[inline(always)]
     pub fn close(self) {
-        let Shared { lane, shows, .. } = self.shared;
-        let shows = (shows < Tick::MAX).then(|| shows.max(self.swept));
-        *self.sweep_us = lane.first().into_iter().chain(shows).map(leaves_us).fold(*self.sweep_us, u64::min);
+        let shows = (self.shows < Tick::MAX).then(|| self.shows.max(self.swept));
+        *self.sweep_us =
+            self.lane.first().into_iter().chain(shows).map(leaves_us).fold(*self.sweep_us, u64::min);
     }
 }
 
-impl Sender<'_, '_> {
-    #[inline(always)]
-    pub fn faults(&self) -> u8 {
-        self.line.faults
-    }
-
-    /// Sends a reading that its device holds from now on, and returns when it will have crossed.
-    #[inline(always)]
-    pub fn send_new(&mut self, sent_us: u64, reading: &Reading, key: &Key) -> Option<u64> {
-        let (home, line, Shared { trips, lane, directory, .. }) =
-            (self.home, &mut *self.line, &mut *self.shared);
+/// Draws when each reading arrives. `copies` gets the places of those that arrive twice, with the second time.
+#[autoversion(v3)]
+#[inline(never)]
+fn cross_all(
+    lines: &mut [Line],
+    trips: &mut Trips,
+    taken: &mut [Taken],
+    ticks: &mut [Tick; ROUND],
+    copies: &mut Few<(usize, Tick)>,
+) {
+    for (place, (Taken { device, sample, .. }, first)) in taken.iter_mut().zip(ticks).enumerate() {
+        let (line, mut arrives) = (&mut lines[*device as usize], NEVER);
         line.held = line.held.wrapping_add(1);
-        trips.cross(
+        sample.arrives_us = trips.cross(
             line.link,
             &mut line.last_up,
-            sent_us,
+            sample.scheduled_us,
             #[inline(always)]
             |tick| {
-                directory.learn_seat(home, reading.head.seat);
-                lane.push_reading(tick, directory.link(home), reading, key);
+                if arrives == NEVER {
+                    arrives = tick;
+                } else {
+                    cold_path();
+                    copies.push((place, tick));
+                }
             },
-        )
+        );
+        *first = arrives;
     }
+}
 
-    #[inline(always)]
-    pub fn nap(&mut self, due_us: u64) -> bool {
-        let shows = tick_after(due_us) + self.shared.trips.least(self.line.link);
-        self.shared.shows = self.shared.shows.min(shows);
-        self.shared.naps.begin(self.home, shows)
+#[autoversion(v3)]
+#[inline(never)]
+fn push_all(lane: &mut Lane, directory: &mut Directory, taken: &[Taken], keys: &[Key], ticks: &[Tick]) {
+    let first_home = directory.homes.start;
+    let arriving = || taken.iter().zip(keys).zip(ticks).filter(|(_, tick)| **tick != NEVER);
+    if !taken.iter().all(|it| directory.is_original(it.reading.head.seat)) {
+        cold_path();
+        arriving().for_each(|((taken, _), _)| directory.learn_seat(taken.device, taken.reading.head.seat));
     }
+    lane.push_readings(
+        taken.len(),
+        arriving()
+            .map(|((taken, key), &tick)| (tick, (taken.device - first_home) as u16, &taken.reading, key)),
+    );
 }

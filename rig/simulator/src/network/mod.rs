@@ -29,7 +29,7 @@ use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 use self::down::Links;
 pub use self::down::{Downlinks, ESTIMATE_STEP_MHZ};
-pub use self::inlet::{Inlet, Way};
+pub use self::inlet::Way;
 pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
 pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;

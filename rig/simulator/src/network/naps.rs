@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use archmage::autoversion;
 use nordlicht_runtime::prefetch_all;
 
 use crate::wheel::Tick;
@@ -30,10 +31,22 @@ impl Naps {
     /// False for the one tick in 33 s that can't be noted. Nothing changes then.
     #[inline(always)]
     pub fn begin(&mut self, home: u32, shows: Tick) -> bool {
-        if shows as u16 != AWAKE {
-            self.0[home as usize] = shows as u16;
+        self.begin_all([(home, shows)].into_iter())
+    }
+
+    /// Says whether each could be begun.
+    #[inline(always)]
+    pub fn begin_all(&mut self, all: impl Iterator<Item = (u32, Tick)>) -> bool {
+        let (naps, mut are_begun) = (&mut self.0[..], true);
+        for (home, shows) in all {
+            if shows as u16 == AWAKE {
+                std::hint::cold_path();
+                are_begun = false;
+            } else {
+                naps[home as usize] = shows as u16;
+            }
         }
-        shows as u16 != AWAKE
+        are_begun
     }
 
     #[inline(always)]
@@ -68,6 +81,7 @@ impl Naps {
     }
 
     /// Lists the `homes` whose naps are over.
+    #[autoversion(v3)]
     pub fn list_over(&self, homes: Range<u32>, now: Tick, over: &mut Vec<u32>) {
         let naps = &self.0[homes.start as usize..homes.end as usize];
         prefetch_all(naps);
@@ -89,6 +103,7 @@ impl Naps {
     }
 
     /// When the first of their naps is over.
+    #[autoversion(v3)]
     pub fn first_over(&self, homes: Range<u32>, now: Tick) -> Option<Tick> {
         let naps = &self.0[homes.start as usize..homes.end as usize];
         let least = naps.iter().fold(i16::MAX, |least, &nap| least.min(wait(nap, now)));

@@ -10,7 +10,7 @@ const DEVICES: u32 = 5000;
 /// Give it to callgrind's `--toggle-collect`.
 #[inline(never)]
 fn counted(stage: &mut Stage) {
-    stage.run_ms(8000);
+    stage.run_ms(3200);
 }
 
 fn play(effects: &[DeviceEffect]) {
@@ -20,7 +20,7 @@ fn play(effects: &[DeviceEffect]) {
     (0..).zip(effects).for_each(|(id, &effect)| stage.strike(id, 0..DEVICES, effect));
     stage.run_ms(if effects.len() > 1 { 3000 } else { 400 });
     counted(&mut stage);
-    assert!(stage.finish().summary.sampled > 40 * u64::from(DEVICES));
+    assert!(stage.finish().summary.sampled > 16 * u64::from(DEVICES));
 }
 
 #[test]
@@ -39,4 +39,15 @@ fn heatwave() {
 #[ignore = "it is for measuring"]
 fn without_acks() {
     play(&[DeviceEffect::DropAcks]);
+}
+
+/// As many as a shard of the whole fleet has, for a profiler that sees the waits for memory.
+#[test]
+#[ignore = "it is for measuring"]
+fn large() {
+    let mut stage = Stage::new("devices = 110_000\nfeeders = 66");
+    stage.run_ms(11_000);
+    stage.start();
+    (0..4).for_each(|_| counted(&mut stage));
+    assert!(stage.finish().summary.acked > 6_000_000);
 }

@@ -235,11 +235,10 @@ fn the_short_way_of_plain_visits_changes_no_reading_and_nothing_in_the_record() 
     [1300, 1500, 2100].into_iter().for_each(|after_ms| compare_both_ways(after_ms, 450));
 }
 
-/// An open bug: see `journal/dividing-the-cores.md`.
+/// All devices then greet at once, and their concentrators hold back those that come last.
 #[test]
-#[should_panic(expected = "the gateway got other readings")]
 fn the_short_way_changes_no_reading_after_a_stall_that_silences_commands() {
-    compare_both_ways(1500, 800);
+    (1100..2200).step_by(200).for_each(|after_ms| compare_both_ways(after_ms, 800));
 }
 
 /// The shard first stalls so long after the devices' acks are back.
