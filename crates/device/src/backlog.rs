@@ -120,6 +120,18 @@ impl Held {
         (self.window(), self.slot(), self.print())
     }
 
+    /// Its bit in the [`nordlicht_wire::Ack::slots`] of an ack whose first window starts then, and its print. The bit is 32 or more
+    /// if no such ack can name it.
+    #[inline(always)]
+    pub(crate) fn bit_and_print(&self, start_ms: u64, is_dense: bool) -> (u64, u32) {
+        // Beyond 32 windows, it is enough that they stay beyond.
+        let eighths =
+            (self.time_ms().wrapping_sub(start_ms).min(u16::MAX.into()) as u32) / (WINDOW_MS as u32 / 8);
+        let (_, slot, print) = self.place_and_print();
+        let (windows, slot) = (u64::from(eighths / 8), u64::from(slot));
+        (if is_dense { windows + 32 * slot } else { 8 * windows + slot }, print)
+    }
+
     #[inline]
     pub(crate) fn is_settled(&self) -> bool {
         self.rest >> STATUS_SHIFT >= Status::Saved as u64

@@ -56,19 +56,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let (names, mut newest_ms) = (|window, slot| ack.covers(window, slot), None);
-        // With the kind of ack as a constant, a reading takes half the instructions.
-        let named = match ack.dense {
-            false => self.named_by(&Ack { dense: false, ..*ack }),
-            true => self.named_by(&Ack { dense: true, ..*ack }),
+        let mut newest_ms = match self.oldest_named(ack) {
+            Some(count) => Some(self.save_oldest(count, ack.fingerprint, note)),
+            None => self.settle_named(now, *ack, note),
         };
-        if named.fingerprint == ack.fingerprint {
-            newest_ms = if ack.verdict == Verdict::Saved && named.news == named.places.end {
-                self.save_oldest(&named, note)
-            } else {
-                self.settle(now, named.places, names, ack.verdict, note)
-            };
-        }
         for summary in &ack.summaries {
             if summary.windows == 0 {
                 continue;
@@ -159,15 +150,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     #[inline(always)]
-    fn named_by(&self, ack: &Ack) -> Covered {
-        self.covered(
-            ack.first..ack.end(),
-            #[inline(always)]
-            |window, slot| ack.covers(window, slot),
-        )
-    }
-
-    #[inline(always)]
     fn covered(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> Covered {
         let (start, end_ms) = (self.backlog.first_from(windows.start.start_ms()), windows.end.start_ms());
         let mut covered = Covered { places: start..start, fingerprint: 0, news: 0 };
@@ -192,32 +174,58 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         covered
     }
 
-    /// [`Self::settle`] in one pass, for the usual ack, which saves the oldest readings and leaves no gap.
+    /// How many readings the ack saves, if it is the usual one: it names just the oldest, and none has a verdict yet.
     #[inline(always)]
-    fn save_oldest(&mut self, saved: &Covered, note: &mut impl FnMut(Event)) -> Option<u64> {
-        let newest_ms = self.backlog.at(saved.news.checked_sub(1)?).time_ms();
+    fn oldest_named(&self, ack: &Ack) -> Option<usize> {
+        let (start_ms, count) = (ack.first.start_ms(), ack.slots.count_ones() as usize);
+        let is_usual = ack.verdict == Verdict::Saved && !self.backlog.may_have_marks();
+        (is_usual && (1..=self.backlog.count()).contains(&count)).then_some(())?;
+        let (mut slots, mut fingerprint) = (0u64, 0u32);
+        self.backlog.walk(
+            0..count,
+            #[inline(always)]
+            |held| {
+                let (bit, print) = held.bit_and_print(start_ms, ack.dense);
+                (slots, fingerprint) =
+                    (slots | 1 << bit.min(u32::BITS.into()), fingerprint.wrapping_add(print));
+                true
+            },
+        );
+        (slots == ack.slots.into() && fingerprint == ack.fingerprint).then_some(count)
+    }
+
+    /// Returns the sample time of the newest reading that it settles.
+    #[inline(never)]
+    fn settle_named(&mut self, now: DeviceTime, ack: Ack, note: &mut impl FnMut(Event)) -> Option<u64> {
+        let names = |window, slot| ack.covers(window, slot);
+        let named = self.covered(ack.first..ack.end(), names);
+        (named.fingerprint == ack.fingerprint)
+            .then(|| self.settle(now, named.places, names, ack.verdict, note))?
+    }
+
+    /// [`Self::settle`] for the usual ack. `prints` is the sum of those readings'.
+    #[inline(always)]
+    fn save_oldest(&mut self, count: usize, prints: u32, note: &mut impl FnMut(Event)) -> u64 {
+        let newest_ms = self.backlog.at(count - 1).time_ms();
         let stretch = Stretch::of(Window::of_ms(newest_ms));
-        let mut fingerprint = self.gone.of(stretch).wrapping_add(saved.fingerprint);
+        let mut fingerprint = self.gone.of(stretch).wrapping_add(prints);
         let start_ms = stretch.windows().start.start_ms();
         if self.backlog.oldest_ms() < start_ms {
             let earlier =
-                (0..saved.news).map(|index| self.backlog.at(index)).take_while(|it| it.time_ms() < start_ms);
+                (0..count).map(|index| self.backlog.at(index)).take_while(|it| it.time_ms() < start_ms);
             fingerprint = earlier.fold(fingerprint, |sum, held| sum.wrapping_sub(held.print()));
         }
         self.backlog.walk(
-            0..saved.news,
+            0..count,
             #[inline(always)]
             |held| {
                 note(Event::Acked(self.reading(held)));
                 true
             },
         );
-        self.backlog.drop_oldest(saved.news);
+        self.backlog.drop_oldest(count);
         (self.gone, self.unseated) = (Gone { stretch: stretch.0 as u8, fingerprint }, false);
-        if self.backlog.may_have_marks() {
-            self.drop_settled();
-        }
-        Some(newest_ms)
+        newest_ms
     }
 
     /// Returns the sample time of the newest reading that had no verdict.

@@ -19,7 +19,11 @@ impl<const STEP: Micros> Default for Histogram<STEP> {
 fn bar(steps: u32) -> usize {
     const FIRST_EXPONENT: usize = f64::MAX_EXP as usize - 2 + PRECISION_BITS as usize;
     let float = || f64::from(steps).to_bits() as usize >> (f64::MANTISSA_DIGITS - 1 - PRECISION_BITS);
-    if steps < 2 << PRECISION_BITS { steps as usize } else { float() - (FIRST_EXPONENT << PRECISION_BITS) }
+    if steps < 2 << PRECISION_BITS {
+        // This keeps the branch, which one histogram nearly always takes, and another never.
+        return std::hint::black_box(steps) as usize;
+    }
+    float() - (FIRST_EXPONENT << PRECISION_BITS)
 }
 
 fn upper_end(bar: usize) -> Micros {
@@ -35,6 +39,10 @@ impl<const STEP: Micros> Histogram<STEP> {
             if wait < 0 { 0 } else { u32::MAX }
         });
         self.0[bar(rounded / STEP as u32)] += count;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.iter().sum()
     }
 
     pub fn rows(&self, wait: Wait) -> impl Iterator<Item = Delay> {

@@ -23,7 +23,7 @@ use nordlicht_wire::{CommandHead, FeederId, RegionId, Seat};
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::late_stretches::LateStretches;
-pub use self::readings::Settling;
+pub use self::readings::{Acking, Settling};
 use self::readings::{Clock, Readings};
 use self::samples::Run;
 pub use self::samples::{Sample, Taken};
@@ -274,6 +274,17 @@ impl Recorder {
     #[inline(always)]
     pub fn settling(&mut self, device: usize, now_us: u64) -> Settling<'_> {
         self.readings.settling((&self.watches[device], &self.clocks[device]), self.zero, now_us as Micros)
+    }
+
+    /// [`Self::settling`] for acks alone, which is quicker. `None` for a traced device.
+    #[inline(always)]
+    pub fn acking(&mut self, device: usize, now_us: u64) -> Option<Acking<'_>> {
+        let (watch, clock) = (&self.watches[device], &self.clocks[device]);
+        if watch.traced {
+            None
+        } else {
+            Some(self.readings.acking((watch, clock), self.zero, now_us as Micros))
+        }
     }
 
     /// From `at_us` on, the device acts on this frequency order: the droop's response in its command, or 0 if it

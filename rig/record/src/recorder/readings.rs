@@ -38,9 +38,20 @@ impl Clock {
         self.skew = at - time_ms as Micros * MILLISECOND;
         // A correction of its clock may schedule a sample before the last one.
         if time_ms < self.counted_from_ms && at >= zero {
+            std::hint::cold_path();
             self.counted_from_ms = time_ms;
         }
         time_ms >= self.counted_from_ms
+    }
+
+    #[inline(always)]
+    fn counts(&self, reading: &Reading) -> bool {
+        reading.head.time_ms >= self.counted_from_ms
+    }
+
+    #[inline(always)]
+    fn sampled_us(&self, reading: &Reading) -> Micros {
+        reading.head.time_ms as Micros * MILLISECOND + self.skew
     }
 }
 
@@ -58,76 +69,103 @@ struct Settled {
     unacked_listed: usize,
     acks: Histogram,
     acks_by_step: Vec<u64>,
-    acked: u64,
     refused: u64,
     overdue: Vec<Overdue>,
 }
 
-/// Takes the readings that leave one device at one time.
-pub struct Settling<'a> {
+/// Takes the readings that one device gets acks for at one time, and lists none of them.
+pub struct Acking<'a> {
     windows: Outcomes<'a>,
     all: &'a mut Settled,
     clock: Clock,
-    traced: bool,
     zero: Micros,
     now: Micros,
     /// All acks so far, those of the warm-up's readings too.
     acks: u64,
 }
 
-impl Settling<'_> {
+impl Acking<'_> {
     #[inline(always)]
-    pub fn add(&mut self, reading: &Reading, outcome: Outcome) {
-        let Self { windows, all, clock, now, .. } = self;
-        let sampled_us = reading.head.time_ms as Micros * MILLISECOND + clock.skew;
-        let age = *now - sampled_us;
-        let counted = reading.head.time_ms >= clock.counted_from_ms;
-        if age > OVERDUE && outcome != Outcome::Unreachable {
-            all.note_overdue(sampled_us + OVERDUE, *now);
+    pub fn add(&mut self, reading: &Reading) {
+        let age = self.note_age(reading);
+        self.windows.acked(reading, self.now, age);
+        self.acks += 1;
+        if self.clock.counts(reading) {
+            self.all.acks.add(age, 1);
         }
-        match outcome {
-            Outcome::Acked => {
-                windows.acked(reading, *now, age);
-                self.acks += 1;
-                if counted {
-                    all.acked += 1;
-                    all.acks.add(age, 1);
-                }
-            }
-            Outcome::Forgotten => windows.row(reading).forgotten += 1,
-            Outcome::Held => windows.row(reading).held += 1,
-            Outcome::Unreachable => windows.row(reading).unreachable += 1,
-            Outcome::TooOld | Outcome::FutureDated | Outcome::Invalid | Outcome::NotEnrolled => {
-                let row = windows.row(reading);
-                row.refused += 1;
-                row.refused_valid += u32::from(reading.values.is_valid() && age < SURELY_IN_TIME);
-                all.refused += u64::from(counted);
-            }
+    }
+
+    /// Returns how many it has taken.
+    #[inline(always)]
+    pub fn end(self) -> u64 {
+        self.acks
+    }
+
+    #[inline(always)]
+    fn note_age(&mut self, reading: &Reading) -> Micros {
+        let age = self.now - self.clock.sampled_us(reading);
+        if age > OVERDUE {
+            std::hint::cold_path();
+            self.all.note_overdue(self.now - age + OVERDUE, self.now);
         }
-        let unacked = outcome != Outcome::Acked;
-        let most = if outcome == Outcome::Held { MAX_HELD_LISTED } else { MAX_UNACKED_LISTED };
-        if self.traced || unacked && all.unacked_listed < most {
-            all.unacked_listed += usize::from(unacked);
-            all.list(Reading { ..*reading }, sampled_us, outcome, *now);
+        age
+    }
+}
+
+impl Drop for Acking<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if self.acks > 0 && self.now >= self.zero {
+            let step = (self.now - self.zero) as usize / Summary::STEP as usize;
+            match self.all.acks_by_step.get_mut(step) {
+                Some(acks) => *acks += self.acks,
+                None => self.all.begin_step(step, self.acks),
+            }
         }
     }
 }
 
-impl Drop for Settling<'_> {
+/// Takes the readings that leave one device at one time.
+pub struct Settling<'a> {
+    acking: Acking<'a>,
+    traced: bool,
+}
+
+impl Settling<'_> {
     #[inline(always)]
-    fn drop(&mut self) {
-        if self.acks > 0 && self.now >= self.zero {
-            let steps = &mut self.all.acks_by_step;
-            let step = (self.now - self.zero) as usize / Summary::STEP as usize;
-            if step >= steps.len() {
-                steps.resize(step + 1, 0);
+    pub fn add(&mut self, reading: &Reading, outcome: Outcome) {
+        let acking = &mut self.acking;
+        match outcome {
+            Outcome::Acked => acking.add(reading),
+            Outcome::Unreachable => acking.windows.row(reading).unreachable += 1,
+            Outcome::Forgotten | Outcome::Held => {
+                acking.note_age(reading);
+                let row = acking.windows.row(reading);
+                *if outcome == Outcome::Held { &mut row.held } else { &mut row.forgotten } += 1;
             }
-            steps[step] += self.acks;
+            Outcome::TooOld | Outcome::FutureDated | Outcome::Invalid | Outcome::NotEnrolled => {
+                let (age, row) = (acking.note_age(reading), acking.windows.row(reading));
+                row.refused += 1;
+                row.refused_valid += u32::from(reading.values.is_valid() && age < SURELY_IN_TIME);
+                acking.all.refused += u64::from(acking.clock.counts(reading));
+            }
+        }
+        let (all, unacked) = (&mut *acking.all, outcome != Outcome::Acked);
+        let most = if outcome == Outcome::Held { MAX_HELD_LISTED } else { MAX_UNACKED_LISTED };
+        if self.traced || unacked && all.unacked_listed < most {
+            all.unacked_listed += usize::from(unacked);
+            all.list(Reading { ..*reading }, acking.clock.sampled_us(reading), outcome, acking.now);
         }
     }
 }
 
 impl Settled {
+    #[cold]
+    fn begin_step(&mut self, step: usize, acks: u64) {
+        self.acks_by_step.resize(step, 0);
+        self.acks_by_step.push(acks);
+    }
+
     /// Keeps the stretches in order and apart.
     #[inline(never)]
     fn note_overdue(&mut self, mut from_us: Micros, mut until_us: Micros) {
@@ -169,18 +207,29 @@ impl Readings {
     }
 
     #[inline(always)]
-    pub fn settling(&mut self, (watch, &clock): (&Watch, &Clock), zero: Micros, now: Micros) -> Settling<'_> {
-        let (windows, all) = (self.windows.outcomes(watch.feeder), &mut self.settled);
-        Settling { windows, all, clock, traced: watch.traced, zero, now, acks: 0 }
+    pub fn settling(&mut self, device: (&Watch, &Clock), zero: Micros, now: Micros) -> Settling<'_> {
+        Settling { traced: device.0.traced, acking: self.acking(device, zero, now) }
+    }
+
+    #[inline(always)]
+    pub fn acking(&mut self, (watch, &clock): (&Watch, &Clock), zero: Micros, now: Micros) -> Acking<'_> {
+        Acking {
+            windows: self.windows.outcomes(watch.feeder),
+            all: &mut self.settled,
+            clock,
+            zero,
+            now,
+            acks: 0,
+        }
     }
 
     pub fn finish(self, part: &mut Part) {
-        let Settled { listed, acks, acks_by_step, acked, refused, overdue, .. } = self.settled;
+        let Settled { listed, acks, acks_by_step, refused, overdue, .. } = self.settled;
         part.windows = self.windows.finish();
         (part.readings, part.overdue) = (listed, overdue);
         part.delays.extend(acks.rows(Wait::Ack));
         let summary = &mut part.summary;
-        (summary.sampled, summary.acked, summary.refused) = (self.sampled, acked, refused);
+        (summary.sampled, summary.acked, summary.refused) = (self.sampled, acks.count(), refused);
         summary.acks_by_step = acks_by_step;
     }
 }

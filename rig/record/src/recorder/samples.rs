@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use archmage::autoversion;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Reading, RegionId, WINDOW_MS, Window};
 
 use super::histogram::Histogram;
@@ -100,7 +99,6 @@ impl Run {
     }
 
     /// Adds samples up to the first that belongs in another run, or shows a reversion. Returns their number.
-    #[autoversion(v3)]
     #[inline(never)]
     fn extend(&mut self, watches: &[Watch], commands: &mut [Command], all: &[Taken]) -> usize {
         for (count, taken) in all.iter().enumerate() {
@@ -119,7 +117,6 @@ impl Run {
 }
 
 /// Notes each device's clock and each sample's lag. Returns how many count as samples from time 0 on.
-#[autoversion(v3)]
 #[inline(never)]
 fn time_all(clocks: &mut [Clock], lag: &mut Histogram<LAG_STEP>, zero: Micros, all: &[Taken]) -> u64 {
     let mut counted = 0;

@@ -110,7 +110,10 @@ impl Outcomes<'_> {
             *sums = Acked { key, tally: Tally::default(), last_us: now, late: 0 };
         }
         sums.tally += Tally::of_reading(reading, (reading.head.time_ms - window.0 * WINDOW_MS) as u8);
-        sums.late += i64::from(age > FeederWindow::PROMPT);
+        if age > FeederWindow::PROMPT {
+            std::hint::cold_path();
+            sums.late += 1;
+        }
         sums.last_us = sums.last_us.max(now);
     }
 

@@ -1,9 +1,8 @@
 //! Gives devices their acks, and tells the record what those have settled.
 
-use archmage::autoversion;
 use nordlicht_device::Event;
 use nordlicht_record::Outcome;
-use nordlicht_wire::{Ack, Key};
+use nordlicht_wire::{Ack, Key, Verdict};
 
 use super::round::{Few, Homes, ROUND, Visit};
 use super::{Home, World};
@@ -51,10 +50,8 @@ impl Mail {
         self.keys.clear();
     }
 
-    #[autoversion(v3)]
     #[inline(never)]
-    fn pass_on(&self, bodies: &[Option<[u8; Ack::BODY]>], homes: Homes, world: &mut World) {
-        let mut homes = homes;
+    fn pass_on(&self, bodies: &[Option<[u8; Ack::BODY]>], mut homes: Homes, world: &mut World) {
         for ((&(index, at_us), frame), body) in self.arrivals.iter().zip(&self.frames).zip(bodies) {
             if let Some(body) = body
                 && let Ok(ack) = Ack::from_body(frame, body)
@@ -89,30 +86,54 @@ impl Home {
     #[inline(never)]
     pub fn hear_ack(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
         if let Ok(ack) = Ack::open(frame, self.device.telemetry_key()) {
-            self.take_ack(world, index, now_us, &ack);
+            self.take_any_ack(world, index, now_us, ack);
         }
     }
 
     #[inline(always)]
     fn take_ack(&mut self, world: &mut World, index: u32, now_us: u64, ack: &Ack) {
-        if !self.household.powered {
-            return;
-        }
-        let mut settling = world.recorder.as_mut().map(|recorder| recorder.settling(index as usize, now_us));
-        let (mut acked, mut refused) = (0, 0);
-        let replay = &mut world.papers[index as usize].replay;
         let floods = world.network.lines[index as usize].floods;
+        let recorder = world
+            .recorder
+            .as_mut()
+            .filter(|_| self.household.powered && ack.verdict == Verdict::Saved && !floods);
+        let Some(mut acking) = recorder.and_then(|recorder| recorder.acking(index as usize, now_us)) else {
+            return self.take_any_ack(world, index, now_us, *ack);
+        };
         self.device.on_ack(
             self.household.clock.read(now_us),
             ack,
             #[inline(always)]
             |event| {
-                let (reading, outcome, count) = match event {
-                    Event::Acked(reading) => (reading, Outcome::Acked, &mut acked),
-                    Event::Refused(reading, refusal) => (reading, refusal.into(), &mut refused),
+                if let Event::Acked(reading) = event {
+                    acking.add(&reading);
+                }
+            },
+        );
+        let acked = acking.end();
+        self.count_settled(world, index, [acked, 0]);
+    }
+
+    /// For a refusal, a device that floods or is traced, and a simulator without a record.
+    #[inline(never)]
+    fn take_any_ack(&mut self, world: &mut World, index: u32, now_us: u64, ack: Ack) {
+        if !self.household.powered {
+            return;
+        }
+        let mut settling = world.recorder.as_mut().map(|recorder| recorder.settling(index as usize, now_us));
+        let (mut counts, replay) = ([0; 2], &mut world.papers[index as usize].replay);
+        let floods = world.network.lines[index as usize].floods;
+        self.device.on_ack(
+            self.household.clock.read(now_us),
+            &ack,
+            #[inline(always)]
+            |event| {
+                let (reading, outcome) = match event {
+                    Event::Acked(reading) => (reading, Outcome::Acked),
+                    Event::Refused(reading, refusal) => (reading, refusal.into()),
                     _ => return,
                 };
-                *count += 1;
+                counts[usize::from(outcome != Outcome::Acked)] += 1;
                 if floods && outcome == Outcome::Acked {
                     *replay = Some(reading);
                 }
@@ -122,6 +143,11 @@ impl Home {
             },
         );
         drop(settling);
+        self.count_settled(world, index, counts);
+    }
+
+    #[inline(always)]
+    fn count_settled(&mut self, world: &mut World, index: u32, [acked, refused]: [u64; 2]) {
         world.hold(index, -((acked + refused) as i16));
         let live = &mut world.status.live;
         (live.acked, live.refused) = (live.acked + acked, live.refused + refused);

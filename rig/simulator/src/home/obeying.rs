@@ -1,6 +1,5 @@
 //! Gives a device a command, and passes on what it does with it to its appliance and the record.
 
-use archmage::autoversion;
 use nordlicht_device::Order;
 use nordlicht_record::Obeyed;
 use nordlicht_runtime::prefetch_at;
@@ -68,10 +67,9 @@ pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &mut Rea
 }
 
 /// Gives one command to up to a round of homes, each as of its own time.
-#[autoversion(v3)]
 #[inline(never)]
-fn hear_command(homes: Homes, world: &mut World, parsed: &Parsed, times: &[(u32, u64)]) {
-    let (mut homes, mut obeyed, mut stirred) = (homes, Few::new(), Few::new());
+fn hear_command(mut homes: Homes, world: &mut World, parsed: &Parsed, times: &[(u32, u64)]) {
+    let (mut obeyed, mut stirred) = (Few::new(), Few::new());
     for &(index, now_us) in times {
         let home = homes.at(index);
         if !home.household.powered {

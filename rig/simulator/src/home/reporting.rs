@@ -6,7 +6,6 @@
 
 use std::hint::cold_path;
 
-use archmage::autoversion;
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::{Sample, Taken};
 use nordlicht_scenario::Gaussian;
@@ -138,10 +137,9 @@ fn report_plainly(
 }
 
 /// Fetches the `next` homes meanwhile.
-#[autoversion(v3)]
 #[inline(never)]
 fn sample_all(
-    homes: Homes,
+    mut homes: Homes,
     lines: &[Line],
     grid: &mut TrueGrid,
     scene: &Scene,
@@ -149,7 +147,7 @@ fn sample_all(
     next: &[u32],
     samples: &mut Samples,
 ) {
-    let (mut homes, mut next) = (homes, next.iter());
+    let mut next = next.iter();
     for visit in visits {
         if let Some(&index) = next.next() {
             homes.fetch_home(lines, index);

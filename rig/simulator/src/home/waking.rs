@@ -54,6 +54,7 @@ pub fn end_naps(
 ) {
     let (mut homes, mut behind) = (Homes::all(homes), Vec::new());
     fetch_first(&mut homes, world, &napping[..napping.len().min(ROUND)]);
+    napping.iter().take(ROUND).for_each(|&index| world.network.fetch_letter(index));
     let (mut napping, mut again) = (napping, Vec::new());
     while !napping.is_empty() {
         let (some, rest) = napping.split_at(napping.len().min(ROUND));

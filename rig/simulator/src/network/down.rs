@@ -1,6 +1,5 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
-use archmage::autoversion;
 use nordlicht_core::Mono;
 use nordlicht_runtime::{prefetch, prefetch_bytes};
 use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
@@ -72,7 +71,9 @@ impl Downlinks {
             sent_us,
             #[inline(always)]
             |tick| match kind {
-                Kind::Ack if saved.is_some_and(|ack| letters.put(&mut line.mailbox, tick, ack)) => {}
+                Kind::Ack
+                    if let Some(ack) = saved
+                        && letters.put(home, &mut line.mailbox, tick, ack) => {}
                 Kind::Ack => self.acks.push(tick, Frame::new(home, bytes)),
                 _ => self.notices.push(tick, Frame::new(home, bytes)),
             },
@@ -93,7 +94,10 @@ impl Downlinks {
         let count = acks.iter().take(homes.len()).take_while(|ack| Ack::saves(ack)).count();
         for (home, ack) in homes.iter_mut().zip(&acks[..count]) {
             *home = concentrator.directory.addressee(Kind::Ack, ack);
-            home.iter().for_each(|&home| prefetch(&links.lines[home as usize]));
+            if let Some(home) = *home {
+                prefetch(&links.lines[home as usize]);
+                links.letters.prefetch_own(home);
+            }
         }
         let is_heard = |home: &u32, links: &Links| links.lines[*home as usize].is_heard();
         for (home, ack) in homes.into_iter().zip(&acks[..count]) {
@@ -132,7 +136,6 @@ struct Wave {
 
 impl Wave {
     /// Puts a copy on each line, which has its turn in the given place. It goes into `delivery` if it can wait for a stamp.
-    #[autoversion(v3)]
     #[inline(never)]
     fn spread(
         &self,

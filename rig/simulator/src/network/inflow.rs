@@ -33,6 +33,8 @@ struct Other {
     arrives: Tick,
     link: u16,
     len: u16,
+    /// The high half of its first byte.
+    kind: u8,
     /// How many times it is sent, back to back.
     copies: u8,
 }
@@ -203,7 +205,13 @@ impl Lane {
                 None => self.shorts.extend(std::iter::repeat_n(short, copies.into())),
             }
         } else {
-            self.others.push(Other { arrives: tick, link, len: frame.len() as u16, copies });
+            self.others.push(Other {
+                arrives: tick,
+                link,
+                len: frame.len() as u16,
+                kind: frame[0] & 0xF0,
+                copies,
+            });
             self.bytes.extend_from_slice(frame);
         }
         self.first = self.first.min(tick);
@@ -239,7 +247,7 @@ impl Lane {
     }
 
     /// Gives up the frames of a bundle that has been begun, and returns its memory. `arrived` gets them sealed, in runs of one
-    /// length, with that length and the number of copies.
+    /// kind and length, with that length and the number of copies.
     #[inline(always)]
     pub fn end_bundle(&mut self, mut arrived: impl FnMut(&[u8], usize, u8)) -> Option<Box<Leaving>> {
         let mut leaving = self.leaving.take()?;
@@ -247,20 +255,31 @@ impl Lane {
         arrived(leaving.seal().as_flattened(), Reading::LEN, 1);
         let wait = self.shorts.iter().map(|short| short.arrives.wrapping_sub(now as u32)).min();
         (self.first, self.swept) = (wait.map_or(Tick::MAX, |wait| now + Tick::from(wait)), now);
-        let (mut start, mut kept_bytes) = (0, 0);
-        self.others.retain(|&Other { arrives, len, copies, .. }| {
-            let place = start..start + usize::from(len);
-            start = place.end;
-            if arrives <= now {
-                arrived(&self.bytes[place], len.into(), copies);
-            } else {
-                self.bytes.copy_within(place, kept_bytes);
-                (kept_bytes, self.first) = (kept_bytes + usize::from(len), self.first.min(arrives));
-            }
-            arrives > now
-        });
-        self.bytes.truncate(kept_bytes);
+        if !self.others.is_empty() {
+            self.take_others(now, arrived);
+        }
         Some(leaving)
+    }
+
+    #[inline(never)]
+    fn take_others(&mut self, now: Tick, mut arrived: impl FnMut(&[u8], usize, u8)) {
+        let (mut start, mut kept_bytes) = (0, 0);
+        let is_like = |a: &Other, b: &Other| {
+            (a.kind, a.len, a.arrives <= now) == (b.kind, b.len, b.arrives <= now) && a.copies | b.copies == 1
+        };
+        for run in self.others.chunk_by(is_like) {
+            let place = start..start + run.len() * usize::from(run[0].len);
+            start = place.end;
+            if run[0].arrives <= now {
+                arrived(&self.bytes[place], run[0].len.into(), run[0].copies);
+            } else {
+                self.bytes.copy_within(place.clone(), kept_bytes);
+                kept_bytes += place.len();
+            }
+        }
+        self.bytes.truncate(kept_bytes);
+        self.others.retain(|other| other.arrives > now);
+        self.first = self.others.iter().map(|other| other.arrives).fold(self.first, Tick::min);
     }
 
     /// Gives up every frame, sealed, with the tick of its arrival, its link and the number of its copies.
@@ -273,7 +292,7 @@ impl Lane {
             each(tick.max(self.swept), (link, 1), &bytes);
         }
         let mut rest = &self.bytes[..];
-        for Other { arrives, link, len, copies } in self.others {
+        for Other { arrives, link, len, copies, .. } in self.others {
             let bytes = rest.split_off(..len.into()).expect("every frame has its bytes");
             each(arrives.max(self.swept), (link, copies), bytes);
         }

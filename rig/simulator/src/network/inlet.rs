@@ -2,7 +2,6 @@
 
 use std::hint::cold_path;
 
-use archmage::autoversion;
 use nordlicht_record::Taken;
 use nordlicht_wire::Key;
 
@@ -106,7 +105,6 @@ impl Inlet<'_> {
 }
 
 /// Draws when each reading arrives. `copies` gets the places of those that arrive twice, with the second time.
-#[autoversion(v3)]
 #[inline(never)]
 fn cross_all(
     lines: &mut [Line],
@@ -136,7 +134,6 @@ fn cross_all(
     }
 }
 
-#[autoversion(v3)]
 #[inline(never)]
 fn push_all(lane: &mut Lane, directory: &mut Directory, taken: &[Taken], keys: &[Key], ticks: &[Tick]) {
     let first_home = directory.homes.start;

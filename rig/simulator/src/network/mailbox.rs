@@ -8,10 +8,8 @@ use nordlicht_runtime::{advise_huge_pages, prefetch_at};
 use super::ACK_BYTES;
 use crate::wheel::{ShortTick, Tick};
 
-/// Further acks travel on the wheel.
+/// Beyond the homes' own places. Further acks travel on the wheel.
 const MAX_LETTERS: usize = 1 << 22;
-/// How many acks ahead a free letter is fetched.
-const AHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -35,18 +33,27 @@ impl Mailbox {
     }
 }
 
-/// The letters of all of a shard's mailboxes. Two in three are empty at any time.
+/// The letters of all of a shard's mailboxes. A home's first has a place of its own, so neighbours' lie side by side.
 pub struct Letters {
+    /// Nobody's, the homes' own places, and those for further letters.
     all: Vec<Letter>,
+    homes: u32,
     spare: Vec<u32>,
 }
 
 impl Letters {
-    pub fn with_room(count: u32) -> Self {
-        let mut all = Vec::with_capacity(count as usize + 1);
+    pub fn new(homes: u32) -> Self {
+        let count = 1 + homes + homes / 4;
+        let mut all = Vec::with_capacity(count as usize);
         advise_huge_pages(all.spare_capacity_mut());
-        all.resize(count as usize + 1, Letter { ack: [0; ACK_BYTES], arrives: ShortTick::of(0), next: 0 });
-        Self { all, spare: (1..=count).rev().collect() }
+        all.resize(count as usize, Letter { ack: [0; ACK_BYTES], arrives: ShortTick::of(0), next: 0 });
+        Self { all, homes, spare: (homes + 1..count).rev().collect() }
+    }
+
+    /// Starts to load the place that [`Self::put`] is likely to fill.
+    #[inline(always)]
+    pub fn prefetch_own(&self, home: u32) {
+        prefetch_at(&self.all, home as usize + 1);
     }
 
     #[inline(always)]
@@ -56,24 +63,26 @@ impl Letters {
 
     /// False if there is no room, or this ack overtakes another.
     #[inline(always)]
-    pub fn put(&mut self, mailbox: &mut Mailbox, arrives: Tick, ack: &[u8; ACK_BYTES]) -> bool {
-        let newest = mailbox.0 as usize;
-        if newest != 0 && self.all[newest].arrives.passed(arrives).is_none() {
-            return false;
-        }
-        let Some(place) = self.spare.pop().or_else(|| self.grow()) else { return false };
-        if let Some(&later) = self.spare.get(self.spare.len().wrapping_sub(AHEAD)) {
-            prefetch_at(&self.all, later as usize);
-        }
-        let next = if newest == 0 { place } else { std::mem::replace(&mut self.all[newest].next, place) };
+    pub fn put(&mut self, home: u32, mailbox: &mut Mailbox, arrives: Tick, ack: &[u8; ACK_BYTES]) -> bool {
+        let places =
+            if mailbox.is_empty() { Some((home + 1, home + 1)) } else { self.add_behind(mailbox, arrives) };
+        let Some((place, next)) = places else { return false };
         self.all[place as usize] = Letter { ack: *ack, arrives: ShortTick::of(arrives), next };
         mailbox.0 = place;
         true
     }
 
+    /// Returns the place of a further letter, and that of the oldest.
+    #[cold]
+    fn add_behind(&mut self, mailbox: &Mailbox, arrives: Tick) -> Option<(u32, u32)> {
+        self.all[mailbox.0 as usize].arrives.passed(arrives)?;
+        let place = self.spare.pop().or_else(|| self.grow())?;
+        Some((place, std::mem::replace(&mut self.all[mailbox.0 as usize].next, place)))
+    }
+
     #[cold]
     fn grow(&mut self) -> Option<u32> {
-        (self.all.len() < MAX_LETTERS).then(|| {
+        (self.all.len() < self.homes as usize + MAX_LETTERS).then(|| {
             self.all.push(self.all[0]);
             self.all.len() as u32 - 1
         })
@@ -105,7 +114,10 @@ impl Letters {
         } else {
             self.all[mailbox.0 as usize].next = self.all[oldest as usize].next;
         }
-        self.spare.push(oldest);
+        if oldest > self.homes {
+            std::hint::cold_path();
+            self.spare.push(oldest);
+        }
     }
 }
 
@@ -115,13 +127,13 @@ mod tests {
 
     #[test]
     fn acks_come_out_once_and_in_order_with_the_times_of_their_arrival() {
-        let (mut letters, arrives) = (Letters::with_room(1), (1 << 32) - 1);
+        let (mut letters, arrives) = (Letters::new(2), (1 << 32) - 1);
         let (mut own, mut other) = (Mailbox::default(), Mailbox::default());
         assert_eq!(letters.take(&mut own, 9), None);
-        assert!(letters.put(&mut own, arrives, &[1; ACK_BYTES]));
-        assert!(letters.put(&mut other, arrives, &[7; ACK_BYTES]));
-        assert!([2, 3].iter().all(|&ack| letters.put(&mut own, arrives + 9, &[ack; ACK_BYTES])));
-        assert!(!letters.put(&mut own, arrives + 8, &[4; ACK_BYTES]));
+        assert!(letters.put(0, &mut own, arrives, &[1; ACK_BYTES]));
+        assert!(letters.put(1, &mut other, arrives, &[7; ACK_BYTES]));
+        assert!([2, 3].iter().all(|&ack| letters.put(0, &mut own, arrives + 9, &[ack; ACK_BYTES])));
+        assert!(!letters.put(0, &mut own, arrives + 8, &[4; ACK_BYTES]));
         assert_eq!(letters.take(&mut own, arrives - 1), None);
         assert_eq!(letters.take(&mut own, arrives + 8), Some((arrives, &[1; ACK_BYTES])));
         assert_eq!(letters.take(&mut own, arrives + 8), None);
@@ -130,6 +142,6 @@ mod tests {
         }
         assert_eq!(letters.take(&mut own, arrives + 400), None);
         letters.empty(&mut other);
-        assert_eq!((letters.spare.len(), letters.take(&mut other, arrives)), (4, None));
+        assert_eq!((letters.spare.len(), letters.take(&mut other, arrives)), (2, None));
     }
 }

@@ -173,7 +173,7 @@ impl Network {
             overflows: 0,
             offered: Offered::default(),
         };
-        let (letters, naps) = (Letters::with_room(devices), Naps::new(lines.len()));
+        let (letters, naps) = (Letters::new(devices), Naps::new(lines.len()));
         Ok(Self {
             lines,
             letters,

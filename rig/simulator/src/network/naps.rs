@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use archmage::autoversion;
 use nordlicht_runtime::prefetch_all;
 
 use crate::wheel::Tick;
@@ -20,7 +19,9 @@ pub struct Naps(Vec<u16>);
 
 #[inline(always)]
 fn wait(nap: u16, now: Tick) -> i16 {
-    std::hint::select_unpredictable(nap == AWAKE, i16::MAX, nap.wrapping_sub(now as u16).cast_signed())
+    // In this form the compiler works it out for eight at once.
+    let is_awake = 0u16.wrapping_sub((nap == AWAKE).into());
+    (nap.wrapping_sub(now as u16) & !is_awake | is_awake >> 1).cast_signed()
 }
 
 impl Naps {
@@ -81,7 +82,7 @@ impl Naps {
     }
 
     /// Lists the `homes` whose naps are over.
-    #[autoversion(v3)]
+    #[inline(never)]
     pub fn list_over(&self, homes: Range<u32>, now: Tick, over: &mut Vec<u32>) {
         let naps = &self.0[homes.start as usize..homes.end as usize];
         prefetch_all(naps);
@@ -103,10 +104,13 @@ impl Naps {
     }
 
     /// When the first of their naps is over.
-    #[autoversion(v3)]
+    #[inline(never)]
     pub fn first_over(&self, homes: Range<u32>, now: Tick) -> Option<Tick> {
         let naps = &self.0[homes.start as usize..homes.end as usize];
-        let least = naps.iter().fold(i16::MAX, |least, &nap| least.min(wait(nap, now)));
+        let mut least = i16::MAX;
+        for wait in naps.iter().map(|&nap| wait(nap, now)) {
+            least = if wait < least { wait } else { least };
+        }
         (least < i16::MAX).then(|| now.wrapping_add_signed(least.into()))
     }
 }

@@ -69,6 +69,8 @@ pub struct Ports {
     ports: Vec<Port>,
     /// The ports with something to send.
     waiting: Vec<usize>,
+    /// The batch that was sent last, which is still in the cache. It goes to the next port that has something to send.
+    warm: SendBatch,
     epoll: Epoll,
     /// What to bind to.
     local: SocketAddr,
@@ -108,6 +110,7 @@ impl Ports {
         let mut ports = Self {
             ports: Vec::new(),
             waiting: Vec::new(),
+            warm: SendBatch::default(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             local: SocketAddr::new(ip, 0),
             concentrator_ports: if groups == 0 {
@@ -155,6 +158,7 @@ impl Ports {
         let batch = &mut self.ports[port].batch;
         if batch.is_empty() {
             self.waiting.push(port);
+            std::mem::swap(batch, &mut self.warm);
         }
         batch
     }
@@ -205,9 +209,10 @@ impl Ports {
     pub fn flush(&mut self) {
         for port in self.waiting.drain(..) {
             let Port { socket, batch, repeats, .. } = &mut self.ports[port];
-            for batch in [batch, repeats].into_iter().filter(|batch| !batch.is_empty()) {
+            for batch in [&mut *batch, repeats].into_iter().filter(|batch| !batch.is_empty()) {
                 self.unsent += (batch.len() - socket.send(batch)) as u64;
             }
+            std::mem::swap(batch, &mut self.warm);
         }
     }
 

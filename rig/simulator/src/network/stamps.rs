@@ -151,14 +151,13 @@ impl Stamps {
             (delivery.first, delivery.first_home, &mut delivery.ticks[..], 0);
         let stamped = (self.stamped + 1).saturating_sub(first).min(NO_COPY.into()) as u8;
         for (home, until_us) in homes {
-            let Some(ticks) = all.get_mut(home.wrapping_sub(first_home) as usize).filter(|it| **it < stamped)
-            else {
-                continue;
-            };
+            let Some(ticks) = all.get_mut(home.wrapping_sub(first_home) as usize) else { continue };
             let stamp_us = self.stamps_us[(first as usize + usize::from(*ticks)) % TICKS];
-            if stamp_us <= until_us {
-                (taken[count % N], *ticks, count) = ((home, stamp_us), NO_COPY, count + 1);
-            }
+            // That is a toss-up, so each home is noted either way.
+            let is_taken = (*ticks < stamped) & (stamp_us <= until_us);
+            (taken[count % N], *ticks) =
+                ((home, stamp_us), std::hint::select_unpredictable(is_taken, NO_COPY, *ticks));
+            count += usize::from(is_taken);
         }
         delivery.waiting -= count as u32;
         count

@@ -81,7 +81,6 @@ impl Shard {
         }
         self.world.network.flush();
         busy |= turn(samples, |now_us, _| self.sweep(now_us));
-        self.world.network.flush();
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
         busy |= turn(BOOTS, |now_us, most| self.boot_again(now_us, most));
@@ -124,6 +123,7 @@ impl Shard {
         end_naps(homes, world, known, napping, (now_us, sweep.late_us));
         world.status.lag.add(Work::Samples, sweep.late_us, napping.len());
         let (late_us, frames) = world.network.end_sweep(sweep);
+        world.network.flush();
         Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
     }
 
