@@ -13,8 +13,8 @@ const CHUNK: u32 = 64;
 
 /// The first tick that is not before `us`, so that nothing happens early.
 #[inline(always)]
+#[expect(clippy::manual_div_ceil, reason = "that takes twice the instructions")]
 pub const fn tick_after(us: u64) -> Tick {
-    // `div_ceil` takes twice the instructions.
     (us + (TICK_US - 1)) / TICK_US
 }
 
