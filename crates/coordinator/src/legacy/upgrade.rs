@@ -58,7 +58,7 @@ fn to_format_2(state: &mut State, version: u64) {
     state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
-    crate::placement::place_relays_anew(map, &cluster.roster);
+    crate::state::first_placement::place_relays_anew(map, &cluster.roster);
     // Every aggregator has had every region, and gives up all but its share once the others have its history.
     let serving = map.with_role(Role::Aggregator).map(|(node, _)| node.index).collect();
     map.owners = vec![Owners { epoch: version, serving, ..Owners::default() }; map.settings.regions.len()];

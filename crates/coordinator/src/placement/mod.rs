@@ -4,7 +4,6 @@
 
 pub mod aggregators;
 mod gateways;
-mod partners;
 mod regions;
 mod relays;
 pub(crate) mod watch;
@@ -15,7 +14,7 @@ use gateways::Holders;
 pub use gateways::{FULL, SATURATED};
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};
-pub use partners::Partners;
+pub use crate::state::first_placement::Partners;
 use relays::Relays;
 
 use crate::legacy;
@@ -166,13 +165,6 @@ fn settle(placements: &mut [Placement], mut improve: impl FnMut(&mut [Placement]
             break;
         }
     }
-}
-
-/// Gives every feeder two relays, whichever it had.
-pub fn place_relays_anew(map: &mut ClusterMap, roster: &Roster) {
-    let mut fresh = ClusterMap { placements: Vec::new(), ..map.clone() };
-    place_new_feeders(&mut fresh, roster, Format::V2);
-    map.placements.iter_mut().zip(fresh.placements).for_each(|(placed, fresh)| placed.relays = fresh.relays);
 }
 
 /// The changes that conditions call for. Repairs come at once, and after them returns to gateways that were down. Other

@@ -4,6 +4,7 @@ mod changes;
 mod dates;
 mod enrolment;
 mod epochs;
+pub mod first_placement;
 mod folders;
 mod format;
 mod history;
@@ -43,7 +44,6 @@ pub use step::Step;
 
 use crate::legacy::seatings::{Recount, Seatings};
 use crate::legacy::upgrade;
-use crate::placement;
 
 /// How many requests are remembered, so that a retry takes no second effect.
 const OUTCOMES_KEPT: usize = 4096;
@@ -563,7 +563,7 @@ impl Cluster {
         // An archive's roster may be newer than its settings.
         let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max();
         enrolment::add_regions(&mut map.settings, regions.unwrap_or(0));
-        placement::place_new_feeders(&mut map, &roster, format);
+        first_placement::place_new_feeders(&mut map, &roster, format);
         let mut catalogue =
             founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
         // `rebuild` has dated them by its own machine's clock. The last is of all that the old cluster has acked since.

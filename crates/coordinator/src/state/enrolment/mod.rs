@@ -24,7 +24,7 @@ use self::draft::{Draft, draft};
 pub use self::uploads::Uploads;
 use self::uploads::{Part, gone};
 use super::{Cluster, Format, Signed, State, push_bounded};
-use crate::placement;
+use crate::state::first_placement;
 
 /// More orders are ignored, and their senders repeat them.
 const MAX_QUEUED: usize = 64;
@@ -234,7 +234,7 @@ pub fn replace_roster(cluster: &mut Cluster, roster: Roster, regions: usize, for
         // Their sizes were not known, and nothing has to be copied yet.
         map.placements.clear();
     }
-    placement::place_new_feeders(map, &cluster.roster, format);
+    first_placement::place_new_feeders(map, &cluster.roster, format);
 }
 
 /// Up to `count`. A new region has the first one's droop and arming.

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use nordlicht_core::{ClusterMap, Role};
 use rustc_hash::FxHashMap;
 
-use super::relays::scrambled;
+use super::scrambled;
 
 /// So many share a lost gateway's load. A cluster that can outlast the loss of one site of three has room for half as
 /// much again, and this needs half of that room. journal/fixed-partners.md weighs it against the number of pairs.
