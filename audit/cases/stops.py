@@ -11,7 +11,7 @@ from harness import Appliance, Fleet, wait_for
 from .case import NoVerdict, Stage, Wrong, case
 
 WRITTEN = 9
-"""The tag of `Record::Written`, in `crates/coordinator/src/raft/record.rs`."""
+"""The tag of `Record::Written`, in `crates/raft/src/record.rs`."""
 
 
 def undone_stop(fleet: Fleet) -> Wrong | None:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 RECORD = Path(__file__).with_name("frozen.txt")
 CRATES = Path(__file__).resolve().parents[2] / "crates"
-SERVERS = ("aggregator", "archive", "controller", "coordinator", "core", "gateway", "lease", "relay", "store", "wire")
+SERVERS = "aggregator archive controller coordinator core gateway lease raft relay state store wire".split()
 SERIALISED = re.compile(
     r"^#\[[^\]]*derive\([^\]]*Serialize.*?^(?:pub\S* )?(?:struct|enum) (?:[^\n]*;|.*?^\})", re.M | re.S
 )

@@ -4,8 +4,8 @@
 
 use std::sync::LazyLock;
 
-use nordlicht_coordinator::raft::LogContents;
-use nordlicht_coordinator::state::State;
+use nordlicht_raft::LogContents;
+use nordlicht_state::State;
 use nordlicht_fuzz::{Edits, edited};
 
 const HEAD: usize = 12;

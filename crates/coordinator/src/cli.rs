@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use nordlicht_core::Role;
+use nordlicht_raft::backup;
 use nordlicht_runtime::NodeConfig;
 
-use crate::raft::backup;
-use crate::{driver, rebuild};
+use crate::driver;
+use crate::recovery::rebuild;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

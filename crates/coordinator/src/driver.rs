@@ -8,12 +8,12 @@ use nordlicht_core::member::{HEARTBEAT, REPORT};
 use nordlicht_core::message::admin::LOG_FORMAT;
 use nordlicht_core::message::member::{MemberMessage, Report, RosterHeld, SettingsHeld};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
+use nordlicht_raft::{DISK_FAILED, End, Leadership, Options, Provenance, Replica};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
+use nordlicht_state::{Cluster, Founding, strays};
 use nordlicht_wire::Epoch;
 use serde::Serialize;
 
-use crate::raft::{DISK_FAILED, End, Leadership, Options, Provenance, Replica};
-use crate::state::{Cluster, Founding, strays};
 use crate::threads::Threads;
 use crate::time::MARK_EVERY;
 use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
@@ -53,7 +53,8 @@ impl Driver {
         let token_key = config.secrets.token_public_key()?;
         let initial = if form { Some(config.initial()?) } else { config.initial().ok() };
         let first = |initial: &Initial| Founding::new(initial.nodes(), initial.roster(), initial.settings());
-        let founding = crate::rebuild::founding(&config.data)?.or_else(|| initial.map(first)).map(Arc::new);
+        let founding =
+            crate::recovery::rebuild::founding(&config.data)?.or_else(|| initial.map(first)).map(Arc::new);
         let node = Node::start(config)?;
         let (poster, waker) = (node.handle(), node.waker());
         let cannot_open = || format!("cannot open {}", config.data.display());

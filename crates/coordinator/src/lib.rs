@@ -2,27 +2,22 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `state` | What the coordinators agree on, and the commands that change it |
 //! | `coordinator` | The state machine: leases, cluster time, heartbeats and operators' requests |
-//! | `placement` | How the leader judges nodes, and which of them serve each feeder and region |
+//! | `placement` | How the leader judges nodes, and moves feeders and regions between them |
 //! | `catalogue` | How the leader has readings sealed, copied, mended and archived |
-//! | `raft` | The replicated log |
-//! | `legacy` | The formats of earlier releases, and what their states lack |
+//! | `recovery` | What follows a restore, a rollback or a rebuild |
 //!
-//! [`Coordinator`] and [`state::State`] own no socket, clock or disk. [`raft`] turns the first's proposals into
-//! the second's entries, and a simulation may put any log in its place. [`driver`] runs them in a process.
+//! [`Coordinator`] owns no socket, clock or disk. It reads the [state](nordlicht_state) that the coordinators agree on, and
+//! proposes changes to [their log](nordlicht_raft). A simulation may put any log in its place. [`driver`] runs all three.
 
 mod catalogue;
 mod checksummed;
 pub mod cli;
 mod coordinator;
 pub mod driver;
-mod legacy;
 pub mod placement;
 mod proposals;
-pub mod raft;
-pub mod rebuild;
-pub mod state;
+pub mod recovery;
 mod threads;
 
 pub use catalogue::{Limits, Thresholds};

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use nordlicht_core::{Mono, Outbox};
 use nordlicht_runtime::Handle;
+use nordlicht_state::Command;
 
 use crate::Thresholds;
 use crate::background::{Background, Job, Worker};
-use crate::state::Command;
 
 /// Further batches of a kind are dropped. Whoever asked asks again.
 const QUEUE: usize = 4096;

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Cluster, Command, Restore, State, judge_removal};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::Order;
+use nordlicht_state::{Cluster, Command, Restore, State, judge_removal};
 use rand::Rng;
 
 use crate::{MS, Micros, trace};

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::catalogue::{Change, Comparison};
+use nordlicht_state::Cluster;
 use nordlicht_wire::RegionId;
-
-use crate::state::Cluster;
 
 /// The last word on each region. An aggregator repeats its word until the catalogue has followed it.
 #[derive(Default)]

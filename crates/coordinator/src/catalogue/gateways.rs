@@ -11,9 +11,8 @@ use nordlicht_core::catalogue::{
 use nordlicht_core::message::member::{GatewayReport, LogReport};
 use nordlicht_core::message::sealed::Progress;
 use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
+use nordlicht_state::Cluster;
 use nordlicht_wire::Window;
-
-use crate::state::Cluster;
 
 const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// How often the logs' lengths go into the catalogue, for coordinators that have restarted to compare with.

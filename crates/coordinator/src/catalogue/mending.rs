@@ -59,7 +59,7 @@ impl Mending {
         changes: &mut Vec<Change>,
     ) {
         let runs = |gateway: u16| states.running().any(|(it, _)| it == gateway);
-        let unlisted = |id: FileId| missing::unlisted(id, catalogue);
+        let unlisted = |id: FileId| nordlicht_state::missing_files::unlisted(id, catalogue);
         let is_lost =
             |id| catalogue.file(id).map_or_else(|| unlisted(id).is_some(), |it| it.holders.is_empty());
         // Each step changes the gateway's stamp, so it is not present all along.

@@ -4,16 +4,12 @@
 //! however long the history is, because this runs on the thread that fails feeders over.
 
 mod comparisons;
-mod gateways;
+pub(crate) mod gateways;
 mod inventories;
-mod keepers;
-mod memos;
 mod mending;
-pub(crate) mod missing;
 mod repair;
 mod retention;
 mod sealing;
-mod setbacks;
 mod tenures;
 mod uploads;
 
@@ -22,13 +18,12 @@ use std::time::Duration;
 use comparisons::Comparisons;
 use gateways::Gateways;
 use inventories::{Inventories, Told};
-use keepers::Keepers;
-use memos::Memos;
 use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Cluster, Command, Format, RecoveryAction, RecoveryStep, State};
 use nordlicht_wire::Window;
 use repair::Repair;
 pub use retention::Limits;
@@ -36,7 +31,9 @@ use retention::{LEAST_AGE, Retention};
 use sealing::Sealing;
 
 use crate::proposals::ProposalGate;
-use crate::state::{Cluster, Command, Format, RecoveryAction, RecoveryStep, State};
+use crate::recovery::keepers::Keepers;
+use crate::recovery::memos::Memos;
+use crate::recovery::{missing, setbacks};
 
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;

@@ -6,10 +6,10 @@ use std::ops::Range;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{Change, SPAN_WINDOWS, is_undated, settled_before};
 use nordlicht_core::ranges::hull;
+use nordlicht_state::Cluster;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use super::gateways::States;
-use crate::state::Cluster;
 
 /// How far a gateway's clock may be ahead of this one's.
 const AHEAD_WINDOWS: u64 = 10;

@@ -13,7 +13,7 @@ use nordlicht_core::message::roster::{
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterMap, Mono, NodeId, Roster, Settings};
 
-use super::shown::LEAP;
+use crate::recovery::shown::LEAP;
 
 /// A node that is further behind gets the whole map.
 const KEPT: usize = 32;

@@ -9,11 +9,11 @@ use nordlicht_core::message::recovery::RecoveryMessage;
 use nordlicht_core::message::roster::RosterQuestion;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
+use nordlicht_state::{Command, State};
 
 use super::answers::{self, Maps};
 use super::planner::{self, Planner};
 use crate::catalogue::Thresholds;
-use crate::state::{Command, State};
 
 pub enum Job {
     Plan(planner::Input),

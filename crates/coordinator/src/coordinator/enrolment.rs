@@ -9,9 +9,8 @@ use nordlicht_core::message::member::{MemberMessage, Warning};
 use nordlicht_core::message::roster::{EnrolmentMessage, Notice, vouched_until};
 use nordlicht_core::vouching::{Changes, Unaware};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_state::{Cluster, State};
 use nordlicht_wire::Window;
-
-use crate::state::{Cluster, State};
 
 /// Nodes repeat their answers. One that has stopped may have restarted, and is told again.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);

@@ -8,10 +8,10 @@ use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::message::member::{Heartbeat, MemberMessage, Report};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Cluster, Command, FolderChanges, Format, can_spare, may_have_served};
 
 use super::Coordinator;
 use super::background::Background;
-use crate::state::{Cluster, Command, FolderChanges, Format, can_spare, may_have_served};
 
 /// A node that has been silent for so long is not judged, and is no witness.
 const SILENCE: Duration = Duration::from_millis(500);

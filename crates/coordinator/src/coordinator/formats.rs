@@ -1,10 +1,10 @@
 //! When the log goes on to a newer [`Format`]: once every node that stores data runs a release that knows the format.
 
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Cluster, Command, Format};
 
 use super::background::Background;
 use super::{COMPLAIN_EVERY, Coordinator};
-use crate::state::{Cluster, Command, Format};
 
 /// The first release that knows [`Format::NEWEST`].
 const FIRST_OF_NEWEST: [u16; 3] = [0, 6, 0];

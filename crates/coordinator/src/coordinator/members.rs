@@ -5,12 +5,12 @@ use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, MemberMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Cluster, Command, Format};
 
 use super::background::{Background, Job};
 use super::peers::{Gossip, PeerMessage};
 use super::planner::Input;
 use super::{Coordinator, enrolment};
-use crate::state::{Cluster, Command, Format};
 
 impl<B: Background> Coordinator<B> {
     pub(super) fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {

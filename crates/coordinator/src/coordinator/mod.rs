@@ -6,17 +6,15 @@ pub mod background;
 mod enrolment;
 mod folders;
 mod formats;
-mod lineage;
+mod histories;
 mod members;
 mod node_changes;
 pub(crate) mod peers;
 mod planner;
-pub mod recovery;
-mod regional;
 mod removals;
 mod requests;
+mod roster_recovery;
 mod safeguards;
-mod shown;
 mod succession;
 pub mod time;
 mod unsaved_stop;
@@ -33,28 +31,28 @@ use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_lease::{Grant, Grantor, Promised, Terms};
+use nordlicht_raft::Seen;
+pub use nordlicht_raft::Start;
+use nordlicht_state::{Cluster, Command, Format, Founding, State, Step};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
 use self::background::{Background, Job, Worker};
 use self::enrolment::{Notices, Warnings};
 use self::folders::Claims;
-pub use self::lineage::TOGETHER;
 use self::node_changes::NodeChanges;
 use self::peers::{Gossip, PeerMessage, Peers};
 use self::planner::{Input, Round};
-use self::recovery::Offers;
 use self::removals::{Holders, Partings};
 use self::requests::{Context, Requests, Spread};
 use self::safeguards::Keeper;
-pub use self::shown::Seen;
-use self::shown::Shown;
 use self::succession::Succession;
 use self::time::{TimeMark, Timekeeper};
 use self::unsaved_stop::UnsavedStop;
 use crate::catalogue::Thresholds;
 use crate::placement::watch::{Liveness, Opinion};
 use crate::proposals::ProposalGate;
-use crate::state::{Cluster, Command, Format, Founding, Restore, State, Step};
+use crate::recovery::roster::Offers;
+use crate::recovery::shown::Shown;
 
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -73,14 +71,6 @@ pub struct Setup {
     /// The last that was saved, or the default.
     pub mark: TimeMark,
     pub thresholds: Thresholds,
-}
-
-/// What the coordinators found when this one joined the log.
-#[derive(Clone, Debug, Default)]
-pub struct Start {
-    /// None was running, so a new history begins.
-    pub begins: bool,
-    pub restore: Option<Restore>,
 }
 
 /// Its driver calls [`Self::on_message`] for each message, [`Self::on_state`] and [`Self::on_leader`] when the log has

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::vouching::Changes;
 use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Role};
-
-use crate::state::State;
+use nordlicht_state::State;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {

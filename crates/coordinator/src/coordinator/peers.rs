@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterTime, Message, Mono};
+use nordlicht_state::{Command, Format};
 use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::time::Guess;
 use super::unsaved_stop::Stop;
 use crate::placement::watch::Opinion;
-use crate::state::{Command, Format};
 
 const GOSSIP_LIFE: Duration = Duration::from_millis(300);
 
@@ -113,5 +113,21 @@ impl Peers {
             .get(&coordinator)
             .filter(|(heard, _)| now.since(*heard) < GOSSIP_LIFE)
             .map(|(_, gossip)| gossip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn garbage_decodes_to_nothing_or_to_a_message(bytes in proptest::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 1..200)) {
+            if let Some(message) = PeerMessage::decode(&bytes) {
+                prop_assert!(postcard::to_stdvec(&message).unwrap().len() <= bytes.len());
+            }
+        }
     }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_state::{Command, State};
 
 use crate::catalogue::{History, Thresholds};
 use crate::placement::watch::{Opinion, Watch};
 use crate::proposals::ProposalGate;
-use crate::state::{Command, State};
 
 pub enum Input {
     /// Of a coordinator that has caught up.

@@ -9,12 +9,12 @@ use nordlicht_core::message::admin::{
 };
 use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Command, Format, Signed, State, judge_drain, judge_removal};
 use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
-use super::recovery::Progress;
 use super::unsaved_stop::{Stop, UnsavedStop};
-use crate::state::{Command, Format, Signed, State, judge_drain, judge_removal};
+use crate::recovery::roster::Progress;
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;

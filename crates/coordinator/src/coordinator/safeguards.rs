@@ -2,11 +2,11 @@
 
 use nordlicht_core::safeguards::{Quorum, Safeguards};
 use nordlicht_core::{Mono, Outbox};
+use nordlicht_state::{Cluster, Command, Founding, SafeguardsChange};
 use nordlicht_wire::RegionId;
 
 use super::Coordinator;
 use super::background::Background;
-use crate::state::{Cluster, Command, Founding, SafeguardsChange};
 
 pub struct Keeper {
     /// Those of the cluster file, or of a rebuild's archive.

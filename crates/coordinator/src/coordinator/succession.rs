@@ -3,9 +3,9 @@
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::{Mono, Role};
 use nordlicht_lease::SIT_OUT;
+use nordlicht_state::{Cluster, Command};
 
 use super::peers::Peers;
-use crate::state::{Cluster, Command};
 
 #[derive(Debug, Default)]
 pub struct Succession {

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::{ClusterTime, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Cluster, Command, State};
 use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
 use super::background::Background;
 use super::peers::PeerMessage;
 use crate::proposals::ProposalGate;
-use crate::state::{Cluster, Command, State};
 
 /// An election takes less, and a stop that is saved reaches the devices sooner than their commands lapse.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -2,12 +2,12 @@
 //! with the wall clocks again.
 
 use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_state::{Command, Format};
 use nordlicht_wire::Window;
 
 use super::Coordinator;
 use super::background::Background;
 use super::time::Source;
-use crate::state::{Command, Format};
 
 impl<B: Background> Coordinator<B> {
     /// The entry about dates that is due, if any.

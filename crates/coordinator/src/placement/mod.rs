@@ -13,12 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use gateways::Holders;
 pub use gateways::{FULL, SATURATED};
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
+use nordlicht_state::Format;
+use nordlicht_state::first_placement::Partners;
+use nordlicht_state::legacy;
 use nordlicht_wire::{FeederId, WINDOW_MS};
-pub use crate::state::first_placement::Partners;
 use relays::Relays;
-
-use crate::legacy;
-use crate::state::Format;
 
 const FIRST_ROUNDS: usize = 50;
 

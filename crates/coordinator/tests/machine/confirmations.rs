@@ -1,9 +1,9 @@
 //! An order that confirms a preview is refused if its regions have had another order since.
 
-use nordlicht_coordinator::state::{Command, Format, Signed, State};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Order, Precondition, Refusal};
 use nordlicht_core::products::{Booking, Product, Quarter};
+use nordlicht_state::{Command, Format, Signed, State};
 
 use crate::world::{World, founding};
 

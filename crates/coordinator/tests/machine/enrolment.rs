@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, Format, State};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role, Roster};
+use nordlicht_state::{Command, Format, State};
 use nordlicht_wire::Seat;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

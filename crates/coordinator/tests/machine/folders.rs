@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, FolderChanges, Founding, Plan};
 use nordlicht_core::folder::{FolderDuty, FolderId, FolderSeen, Wait};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{Message, NodeId, NodeState, Outbox, Owners, Role};
+use nordlicht_state::{Command, FolderChanges, Founding, Plan};
 
 use crate::disk::Disk;
 use crate::placement::gateway;

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
-use nordlicht_coordinator::state::Command;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Change, Edit, File, SALVAGED};
 use nordlicht_core::message::admin::Order;
+use nordlicht_state::Command;
 use nordlicht_wire::Window;
 
 use crate::disk::Disk;

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_coordinator::state::{Beginning, Command, Restore, State, Step};
 use nordlicht_core::message::admin::{Date, Order, Precondition, Refusal, Reply};
 use nordlicht_core::products::Quarter;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Settings};
+use nordlicht_state::{Beginning, Command, Restore, State, Step};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

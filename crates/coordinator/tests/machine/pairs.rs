@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request, Row};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::{Command, State};
 use nordlicht_wire::{SigningKey, Window};
 
 use crate::enrolment::stage;

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nordlicht_coordinator::placement::{Conditions, Partners, place_new_feeders, replan};
-use nordlicht_coordinator::state::Format;
+use nordlicht_coordinator::placement::{Conditions, replan};
 use nordlicht_core::{ClusterMap, NodeState, Role, Roster};
+use nordlicht_state::Format;
+use nordlicht_state::first_placement::{Partners, place_new_feeders};
 
 use crate::placement::{gateway, unplaced};
 use crate::world::{founding, info};

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use nordlicht_coordinator::placement::{Conditions, place_new_feeders, replan};
-use nordlicht_coordinator::state::{Format, Founding};
+use nordlicht_coordinator::placement::{Conditions, replan};
 use nordlicht_core::message::admin::{Order, Refusal};
 use nordlicht_core::roster::Roll;
-use nordlicht_core::{ClusterMap, Homes, NodeId, NodeState, Placement, Role, Roster};
+use nordlicht_core::{ClusterMap, Homes, NodeId, NodeState, Owners, Placement, Role, Roster};
+use nordlicht_state::first_placement::place_new_feeders;
+use nordlicht_state::{Format, Founding};
 use nordlicht_wire::Window;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -449,4 +450,50 @@ fn a_site_of_a_large_cluster_is_lost() {
     world.run(10_000);
     map.clone_from(world.map());
     plan(&map, "10 s later");
+}
+
+/// Clusters of any shape, in which some nodes are down, draining or gone, and some feeders are placed already.
+fn odd_cluster(rng: &mut StdRng) -> (ClusterMap, Roster) {
+    let (feeders, regions, sites) =
+        (rng.random_range(1..300), rng.random_range(1..9), rng.random_range(1..7));
+    let sizes = Vec::from_iter((0..feeders).map(|_| rng.random_range(1..60_u32).pow(2)));
+    let (mut map, roster) = (unplaced(&founding(0, 0, 1, regions)), Roster::numbered(&sizes, regions));
+    let (machines, odds) = (rng.random_range(2..30), rng.random_range(3..30));
+    let counts = [(Role::Gateway, 40), (Role::Relay, 30), (Role::Aggregator, 7), (Role::Controller, 5)]
+        .map(|(role, most)| (role, rng.random_range(1..most)));
+    for (role, index) in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |it| (role, it))) {
+        let mut info = info(1000 + index, index % sites);
+        info.state =
+            *[NodeState::Down, NodeState::Draining].get(rng.random_range(0..odds)).unwrap_or(&info.state);
+        info.peer.set_ip([127, 0, 0, rng.random_range(1..machines)].into());
+        map.nodes.insert(role.node(index), info);
+    }
+    if rng.random() {
+        let [gateways, relays, aggregators, _] = counts.map(|(_, count)| count);
+        for _ in 0..rng.random_range(0..feeders) {
+            let [owner, copy, one, other] =
+                [gateways, gateways, relays, relays].map(|it| rng.random_range(0..=it));
+            map.placements.push(Placement { epoch: 1, owner, copy, relays: [one, other] });
+        }
+        for _ in 0..rng.random_range(0..regions) {
+            map.owners.push(Owners { serving: vec![rng.random_range(0..=aggregators)], ..Owners::default() });
+        }
+    }
+    (map, roster)
+}
+
+#[test]
+fn so_are_the_feeders_and_regions_of_later_formats_in_clusters_of_any_shape() {
+    let digests = [Format::V3, Format::V4, Format::V5, Format::V6].map(|format| {
+        let mut rng = StdRng::seed_from_u64(1);
+        (0..100).fold(0u32, |digest, _| {
+            let (mut map, roster) = odd_cluster(&mut rng);
+            place_new_feeders(&mut map, &roster, format);
+            let feeders =
+                map.placements.iter().flat_map(|it| [it.owner, it.copy, it.relays[0], it.relays[1]]);
+            let all = feeders.chain(map.owners.iter().flat_map(|it| it.serving.clone()));
+            all.fold(digest, |digest, index| digest.wrapping_mul(31).wrapping_add(index.into()))
+        })
+    });
+    assert_eq!(digests, [1_966_942_810, 436_027_772, 436_027_772, 3_534_278_204]);
 }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Beginning, Command, Restore, State};
 use nordlicht_core::message::admin::{
     AdminMessage, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::message::lease::{self, Ask, LeaseMessage};
 use nordlicht_core::token::{Token, TokenRole, dated_id};
 use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Role};
+use nordlicht_state::{Beginning, Command, Restore, State};
 use nordlicht_wire::SigningKey;
 
 use crate::world::{WALL_US, World, founding, info};

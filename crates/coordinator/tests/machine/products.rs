@@ -1,12 +1,12 @@
 //! Schedules and streams of setpoints in the coordinators' state.
 
-use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::products::{Booking, Product, Quarter, Trial};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Role};
+use nordlicht_state::{Command, State};
 
 use crate::restores::Backup;
 use crate::world::{World, founding};

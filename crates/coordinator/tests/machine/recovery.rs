@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
-use nordlicht_coordinator::state::{Beginning, Command, State};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request, Row};
 use nordlicht_core::message::recovery::ArchiveAnswer;
 use nordlicht_core::roster::{Roll, SeatTable};
 use nordlicht_core::token::{Errand, Token, TokenRole};
 use nordlicht_core::{ClusterTime, Message, Outbox, Role, Roster};
+use nordlicht_state::{Beginning, Command, State};
 use nordlicht_wire::{SigningKey, Window};
 
 use crate::enrolment::{enrol, stage};

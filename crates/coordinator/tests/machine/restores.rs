@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
-use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
 use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount, settled_before};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Outbox, Role};
+use nordlicht_state::{Beginning, Command, Founding, Restore, State};
 use nordlicht_wire::Window;
 
 use crate::enrolment::{enrol, stage};

@@ -172,7 +172,7 @@ fn files_leave_the_gateways_only_once_the_archive_has_them() {
             at: ClusterTime(0),
             changes: vec![Change::Audited(stock)],
         };
-        world.commit(&nordlicht_coordinator::state::Command::Catalogue(edit));
+        world.commit(&nordlicht_state::Command::Catalogue(edit));
         world.run(3000);
         (catalogue(world).losses.len(), catalogue(world).file(newest.id).unwrap().is_archived())
     };
@@ -218,11 +218,7 @@ fn a_third_copy_pushes_no_history_out() {
         Vec::from_iter(catalogue(&world).files().filter(|it| !it.holders.contains(&0)).map(|it| it.id));
     world.disks.get_mut(&0).unwrap().files.extend(&files);
     let (basis, changes) = (catalogue(&world).version, vec![Change::Copied { gateway: 0, files }]);
-    world.commit(&nordlicht_coordinator::state::Command::Catalogue(Edit {
-        basis,
-        at: ClusterTime(0),
-        changes,
-    }));
+    world.commit(&nordlicht_state::Command::Catalogue(Edit { basis, at: ClusterTime(0), changes }));
     world.run(3000);
     assert_eq!(kept_minutes(&world), 4);
 }

@@ -2,11 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use nordlicht_coordinator::state::{Command, Format, Founding, SafeguardsChange, State};
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal};
 use nordlicht_core::safeguards::{Quorum, Safeguards};
 use nordlicht_core::{ClusterTime, Role, Roster};
+use nordlicht_state::{Command, Format, Founding, SafeguardsChange, State};
 
 use crate::world::{World, founding};
 

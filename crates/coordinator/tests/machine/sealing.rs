@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_coordinator::state::{Command, Founding, Restore, State};
 use nordlicht_coordinator::{Limits, Thresholds};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance, Tenure, settled_before};
 use nordlicht_core::message::admin::{Order, Reply, Row};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Placement, Role};
+use nordlicht_state::{Command, Founding, Restore, State};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::disk::Disk;

@@ -1,8 +1,8 @@
 //! The stamps by which devices keep a stop that the coordinators have lost.
 
-use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Order, Precondition};
+use nordlicht_state::{Command, State};
 use nordlicht_wire::Switch::{self, Armed, Disarmed, Stopped};
 
 use crate::restores::Backup;

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
-use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_state::{Command, State};
 use nordlicht_wire::Window;
 
 use crate::placement::gateway;

@@ -1,9 +1,9 @@
 //! Cluster time across restarts and stepped wall clocks.
 
-use nordlicht_coordinator::state::Command;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::lease::{Ask, LeaseMessage, Request};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_state::Command;
 use nordlicht_wire::Window;
 
 use crate::world::{Devices, WALL_US, World, founding, info};

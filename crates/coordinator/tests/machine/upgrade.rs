@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, Format, Founding, Plan, Restore, State};
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Placement, Role};
+use nordlicht_state::{Command, Format, Founding, Plan, Restore, State};
 
 use crate::world::{WALL_US, World, founding};
 

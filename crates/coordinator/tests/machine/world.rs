@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::time::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::folder::FolderSeen;
@@ -22,6 +21,7 @@ use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
     WallTime, Witnesses,
 };
+use nordlicht_state::{Command, Founding, State};
 use nordlicht_wire::{Seat, SigningKey};
 
 use crate::disk::Disk;

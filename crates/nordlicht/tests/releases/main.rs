@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Retention, parse_file_name};
 use nordlicht_aggregator::{Copies, Layout};
 use nordlicht_api::reply::Step;
-use nordlicht_coordinator::raft::{Options, Provenance, Replica};
 use nordlicht_coordinator::time::TimeMark;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{ClusterMap, Mono, Outbox, Roster, Settings};
+use nordlicht_raft::{Options, Provenance, Replica};
 use nordlicht_store::{Block, Check, Sealed, Store};
 use nordlicht_wire::Window;
 

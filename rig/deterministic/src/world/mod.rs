@@ -14,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_api::reply::Aggregate;
-use nordlicht_coordinator::state::{Command as Entry, Founding};
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::settings::{Dispatch, Droop};
 use nordlicht_core::{ClusterTime, Message, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings};
 use nordlicht_scenario::Meter;
+use nordlicht_state::{Command as Entry, Founding};
 use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::Command;
 use nordlicht_core::catalogue::{ARCHIVE, File, FileId, SPAN_WINDOWS, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterTime, Role};
+use nordlicht_state::Command;
 use nordlicht_store::{Archive, Block, Encoder, Row, Store, Union};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 

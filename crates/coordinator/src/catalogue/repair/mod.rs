@@ -14,6 +14,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, has_archive};
 use nordlicht_core::message::sealed::CopyJob;
+use nordlicht_state::Cluster;
 use nordlicht_wire::Window;
 
 use self::balance::{Balance, Move};
@@ -21,7 +22,6 @@ use self::room::Room;
 use self::shedding::Shedding;
 use super::gateways::{State, States};
 use super::retention::Limits;
-use crate::state::Cluster;
 
 /// A day that needs nothing counts only as its sets of holders. So a year of 66 gateways is swept in 1.3 s.
 pub const FILES_IN_A_ROUND: usize = 4000;

@@ -7,11 +7,11 @@ use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, SPAN_WINDOWS, T
 use nordlicht_core::message::sealed::Survey;
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Role};
+use nordlicht_state::Cluster;
 use nordlicht_wire::Window;
 
 use super::Surveys;
 use crate::catalogue::gateways::States;
-use crate::state::Cluster;
 
 /// Files that other coordinators have had sealed may be with any gateway. One that gives no survey may be missed if it
 /// is the only one.

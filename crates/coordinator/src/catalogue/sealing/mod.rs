@@ -21,12 +21,12 @@ use nordlicht_core::catalogue::{Catalogue, Change, FileId, settled_before};
 use nordlicht_core::message::sealed::{CopyJob, SealJob, Survey};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Role};
+use nordlicht_state::Cluster;
 use nordlicht_wire::Window;
 use sealers::Choice;
 
 use super::Thresholds;
 use super::gateways::States;
-use crate::state::Cluster;
 
 /// What one gateway is given to seal at a time.
 const MOST_ATTEMPTS: usize = 16;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{File, FileId, SALVAGED, settled_before};
 use nordlicht_core::message::sealed::CopyJob;
+use nordlicht_state::Cluster;
 use nordlicht_wire::{FeederId, Window};
 
 use super::Surveys;
@@ -13,7 +14,6 @@ use super::attempt::{Attempt, is_at_hand};
 use super::backlog::Logged;
 use super::cuts::needs_a_file;
 use crate::catalogue::gateways::States;
-use crate::state::Cluster;
 
 /// One period, in one round.
 pub struct Choice<'a> {

@@ -22,16 +22,18 @@ use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role, WallTime};
+use nordlicht_raft::MARK_AHEAD_US;
+pub use nordlicht_raft::TimeMark;
+use nordlicht_state::Cluster;
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, drift};
 use serde::{Deserialize, Serialize};
 
 use self::reboots::{BOOT_SLACK_US, Reboots};
 use self::wall_clocks::WallClocks;
-use crate::state::Cluster;
 
 /// How often a [`TimeMark`] is saved.
 pub const MARK_EVERY: Duration = Duration::from_millis(500);
-const MARK_AHEAD_US: u64 = 700_000;
+const _: () = assert!(MARK_EVERY.as_micros() < MARK_AHEAD_US as u128);
 /// Long enough for every running node's heartbeat.
 const LISTEN: Duration = HEARTBEAT.saturating_add(Duration::from_millis(20));
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -54,8 +56,6 @@ const DEVICE_CLOCKS_ERROR_US: u64 = 150_000;
 const LATEST_VOTES_US: u64 = 1_000_000;
 /// A device keeps no older readings, so a longer wait is no reason to move the time.
 const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
-/// A mark is out of date at once when the wall clock has stepped by more.
-const STEP_US: u64 = 50_000;
 /// Dates are unsure once most wall clocks are further than this from cluster time. A leap second is not.
 const DISAGREEMENT_US: u64 = 2_000_000;
 
@@ -67,32 +67,6 @@ pub enum Source {
     WallClocks,
     /// The wall clocks were disproved, and no fleet of devices knew better.
     Nothing,
-}
-
-/// What a coordinator saves about the time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeMark {
-    /// Cluster time will not have passed this before the next mark is saved.
-    not_before: ClusterTime,
-    /// Cluster time minus the wall clock, which cancels the steps that the wall clock has made.
-    offset_us: i64,
-    /// When the coordinator was last part of a majority that had caught up.
-    pub in_majority: ClusterTime,
-}
-
-impl TimeMark {
-    /// What the wall clock showed. None for the default.
-    pub fn saved_at(&self) -> Option<WallTime> {
-        Some(WallTime(
-            self.not_before.0.checked_sub(MARK_AHEAD_US)?.wrapping_sub(self.offset_us.cast_unsigned()),
-        ))
-    }
-
-    /// Whether it should be saved without waiting: the wall clock has stepped, or a majority has just been joined.
-    pub fn outdates(&self, saved: &Self) -> bool {
-        self.offset_us.abs_diff(saved.offset_us) > STEP_US
-            || self.in_majority.0.abs_diff(saved.in_majority.0) > MARK_AHEAD_US
-    }
 }
 
 /// The time by one coordinator's wall clock and last mark.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::{Mono, NodeId, NodeState, Role};
+use nordlicht_state::Cluster;
 
 use super::gateways::LASTING;
 use super::probation::Probation;
 use crate::placement::aggregators::{Condition, Conditions, Presence};
-use crate::state::Cluster;
 
 const REPORT_LIFE: Duration = Duration::from_secs(2);
 /// A region whose owners are all down for longer gets another.

@@ -19,9 +19,9 @@ use nordlicht_core::deaf_relays::DeafRelays;
 use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
+use nordlicht_state::{Cluster, Plan};
 
 use crate::placement::{self, Conditions, Readiness};
-use crate::state::{Cluster, Plan};
 
 /// How long a node that came up is given nothing.
 const ARRIVAL: Duration = Duration::from_millis(500);

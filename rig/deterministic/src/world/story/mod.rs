@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_coordinator::Thresholds;
-use nordlicht_coordinator::state::{self, State};
 use nordlicht_coordinator::time::TimeMark;
 use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::message::admin::{AdminMessage, Refusal, Reply};
 use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_scenario::Meter;
+use nordlicht_state::{self as state, State};
 use nordlicht_wire::{DeviceId, FeederId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

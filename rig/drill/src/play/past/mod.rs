@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use nordlicht_coordinator::placement::place_new_feeders;
-use nordlicht_coordinator::state::Format;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterMap, Placement, Role, Roster};
 use nordlicht_record::past::{History, PastFile, PastMinute};
 use nordlicht_record::{Entry, Numbers, Tally, write_table};
 use nordlicht_runtime::RealDisk;
 use nordlicht_scenario::Scenario;
+use nordlicht_state::Format;
+use nordlicht_state::first_placement::place_new_feeders;
 use nordlicht_store::past::{self, Planned};
 use nordlicht_store::{Encoder, Row};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
