@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_core::message::history::AggregatorReport;
-use nordlicht_core::{ClusterMap, NodeState, Owners, Role, Roster};
+use nordlicht_core::{ClusterMap, Owners, Role, Roster};
 use nordlicht_wire::RegionId;
 
 use super::{same_site, worth_moving};
@@ -32,26 +32,6 @@ pub struct Condition<'a> {
 
 /// Every aggregator of the map, by index.
 pub type Conditions<'a> = BTreeMap<u16, Condition<'a>>;
-
-/// Gives owners to the regions that the map has none for yet.
-pub fn place_new_regions(map: &mut ClusterMap, roster: &Roster) {
-    let conditions = map.with_role(Role::Aggregator).map(|(node, info)| {
-        let presence = if info.state == NodeState::Down { Presence::Away } else { Presence::Running };
-        (node.index, Condition { presence, draining: info.state == NodeState::Draining, report: None })
-    });
-    let conditions = conditions.collect();
-    let mut planner = Planner::new(map, roster, &conditions);
-    let mut new = BTreeMap::new();
-    for region in planner.heaviest_first().into_iter().filter(|region| *region >= map.owners.len()) {
-        let mut owners = Owners { epoch: map.version, ..Owners::default() };
-        for _ in 0..2 {
-            owners.serving.extend(planner.newcomer(&owners, owners.serving.first().copied()));
-        }
-        planner.count(region, &Owners::default(), &owners);
-        new.insert(region, owners);
-    }
-    map.owners.extend(new.into_values());
-}
 
 /// The next step for each region that needs one.
 pub fn replan(map: &ClusterMap, roster: &Roster, conditions: &Conditions) -> Vec<(RegionId, Owners)> {

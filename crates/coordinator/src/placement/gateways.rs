@@ -62,16 +62,6 @@ impl<'a> Holders<'a> {
         holders
     }
 
-    /// Gives new feeders an owner and a copy: the best there are, even if they are down.
-    pub fn place(&mut self, order: &[usize], placements: &mut [Placement]) {
-        for &feeder in order {
-            let owner = self.best_owner(Readiness::Gone).unwrap_or(0);
-            let copy = self.best_copy(owner, Readiness::Gone, |_| true).unwrap_or(owner);
-            self.count(feeder, [owner, copy], 1);
-            placements[feeder] = Placement { owner, copy, ..placements[feeder] };
-        }
-    }
-
     /// Replaces holders that can't do their work.
     pub fn repair(&mut self, order: &[usize], placements: &mut [Placement]) {
         for &feeder in order {

@@ -1,10 +1,11 @@
 //! Which gateways and relays serve each feeder: a pure function of the map and of [`Conditions`].
 //!
+//! New feeders get their [first nodes](nordlicht_state::first_placement) from the log itself, so all of this may be tuned.
+//!
 //! Placement is never needed for safety, since holders unite their readings. It only has to converge.
 
 pub mod aggregators;
 mod gateways;
-mod regions;
 mod relays;
 pub(crate) mod watch;
 
@@ -13,13 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use gateways::Holders;
 pub use gateways::{FULL, SATURATED};
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
-use nordlicht_state::Format;
-use nordlicht_state::first_placement::Partners;
-use nordlicht_state::legacy;
+use nordlicht_state::first_placement::{Partners, has_several_sites, same_site};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 use relays::Relays;
-
-const FIRST_ROUNDS: usize = 50;
 
 /// How ready a node is for more work. The order is that of preference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,48 +121,6 @@ impl Conditions {
     }
 }
 
-/// Places the feeders and regions that the map doesn't have yet.
-///
-/// The log's entries call this, so every release must get the same result for one `format`.
-pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) {
-    let mut conditions = Conditions::nominal(map, roster);
-    conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
-    let order = conditions.heaviest_first(map.placements.len()..roster.feeders().len());
-    let mut relays = Relays::new(map, roster, &conditions, format);
-    let mut placements = map.placements.clone();
-    placements
-        .resize(roster.feeders().len(), Placement { epoch: map.version, owner: 0, copy: 0, relays: [0; 2] });
-    if format < Format::V4 {
-        legacy::holders::place(map, |feeder| conditions.feeders[feeder].weight, &order, &mut placements);
-    } else {
-        Holders::new(map, &conditions).place(&order, &mut placements);
-        regions::gather(roster, &conditions, &order, &mut placements);
-        let mut holders =
-            Holders::new(&ClusterMap { placements: placements.clone(), ..map.clone() }, &conditions);
-        settle(&mut placements, |placements| holders.improve(&order, placements));
-    }
-    for &feeder in &order {
-        placements[feeder].relays = relays.place(feeder);
-    }
-    settle(&mut placements, |placements| relays.improve(&order, placements));
-    if format >= Format::V6 {
-        relays.gather(&map.placements, &mut placements);
-    }
-    map.placements = placements;
-    aggregators::place_new_regions(map, roster);
-}
-
-/// Moves of new feeders cost nothing, so this makes those now that would otherwise be made under load.
-fn settle(placements: &mut [Placement], mut improve: impl FnMut(&mut [Placement])) {
-    for _ in 0..FIRST_ROUNDS {
-        let before = placements.to_vec();
-        improve(placements);
-        if *placements == before {
-            break;
-        }
-    }
-}
-
 /// The changes that conditions call for. Repairs come at once, and after them returns to gateways that were down. Other
 /// moves by choice are made only if `by_choice` and nothing else moves, a few at a time.
 pub fn replan(
@@ -175,8 +130,7 @@ pub fn replan(
     by_choice: bool,
 ) -> Vec<(FeederId, Placement)> {
     let order = conditions.heaviest_first(0..map.placements.len());
-    let (mut holders, mut relays) =
-        (Holders::new(map, conditions), Relays::new(map, roster, conditions, Format::V4));
+    let (mut holders, mut relays) = (Holders::new(map, conditions), Relays::new(map, roster, conditions));
     let mut placements = map.placements.clone();
     holders.repair(&order, &mut placements);
     relays.repair(&order, &mut placements);
@@ -188,22 +142,11 @@ pub fn replan(
         holders.improve(&order, &mut placements);
         relays.improve(&order, &mut placements);
         relays.gather(&map.placements, &mut placements);
-        // Not in `place_new_feeders`: the log's entries call that, so every release must get the same result.
         relays.share_votes(&mut placements);
     }
     let changed =
         (0..=FeederId::MAX).zip(placements).zip(&map.placements).filter(|((_, new), old)| new != *old);
     changed.map(|(change, _)| change).collect()
-}
-
-/// Whether two nodes of a role would fail together.
-fn same_site(map: &ClusterMap, role: Role, pair: [u16; 2]) -> bool {
-    let [first, second] = pair.map(|index| map.nodes.get(&role.node(index)).map(|info| &info.site));
-    first == second
-}
-
-fn has_several_sites(map: &ClusterMap, role: Role) -> bool {
-    map.with_role(role).map(|(_, info)| &info.site).collect::<BTreeSet<_>>().len() > 1
 }
 
 /// How many feeders may be in the middle of a move by choice.

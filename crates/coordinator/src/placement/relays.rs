@@ -1,24 +1,17 @@
 //! Each feeder's two relays. Only one of them is replaced at a time, so devices always hear the other.
 //!
 //! One is in the region's home site, beside its lease holder, and the other beside its first standby. A region uses
-//! few relays, since its controllers wait for each, probe each and send each its commands.
-//!
-//! Where a region needs many, as for direct devices, the busiest relay sets the time of a step. Relays then form *teams*
-//! across the sites, and each team shares a stretch of consecutive feeders evenly, so that few commands cover a region.
-//! Within that, each pair of relays gets consecutive feeders too, whose command then names no other relay.
+//! few relays, since its controllers wait for each, probe each and send each its commands. A region that needs many has [`Teams`].
 
 use std::collections::BTreeMap;
 
 use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
+use nordlicht_state::first_placement::{MAX_RELAYS_PER_REGION, Teams, scrambled};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Format, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
+use super::{Conditions, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
 
-/// One command names all relays of such a region, and has room for those on their way out.
-const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
-/// Two in each of three sites. A command has room for two teams.
-const TEAM: usize = 6;
 /// The running devices of a feeder with no more may well all vote through one of its relays.
 const FEW_DEVICES: u32 = 3;
 
@@ -36,72 +29,20 @@ pub struct Relays<'a> {
     teams: Option<Teams>,
 }
 
-struct Teams {
-    of_relay: FxHashMap<u16, usize>,
-    of_feeder: Vec<usize>,
-}
-
-impl Teams {
-    /// `None` unless some region has the load of over half as many relays as it could otherwise use.
-    fn new(map: &ClusterMap, roster: &Roster) -> Option<Self> {
-        let seats = |feeder: &usize| roster.feeders()[*feeder].seats().max(1) as usize;
-        let region = |feeder: &usize| roster.feeders()[*feeder].region;
-        let (mut feeders, mut relays) =
-            (Vec::from_iter(0..roster.feeders().len()), Vec::from_iter(map.with_role(Role::Relay)));
-        feeders.sort_by_key(region);
-        let largest: usize =
-            feeders.chunk_by(|a, b| region(a) == region(b)).map(|it| it.iter().map(seats).sum()).max()?;
-        let (all, count) = (feeders.iter().map(seats).sum::<usize>(), relays.len());
-        (count > MAX_PER_REGION && 2 * largest * count > all * MAX_PER_REGION).then_some(())?;
-
-        relays.sort_by_key(|(_, info)| &info.site);
-        let mut by_turns = Vec::new();
-        for site in relays.chunk_by(|a, b| a.1.site == b.1.site) {
-            by_turns.extend(
-                site.iter().enumerate().map(|(rank, (node, _))| (rank * count / site.len(), node.index)),
-            );
-        }
-        by_turns.sort_unstable();
-        let team = |place: usize| (place / TEAM).min(count / TEAM - 1);
-        let (mut of_feeder, mut before) = (vec![0; feeders.len()], 0);
-        for feeder in feeders {
-            of_feeder[feeder] = team((before + seats(&feeder) / 2) * count / all);
-            before += seats(&feeder);
-        }
-        Some(Self {
-            of_relay: by_turns.iter().enumerate().map(|(place, it)| (it.1, team(place))).collect(),
-            of_feeder,
-        })
-    }
-
-    fn is_foreign(&self, feeder: usize, relay: u16) -> bool {
-        self.of_relay.get(&relay) != Some(&self.of_feeder[feeder])
-    }
-}
-
 impl<'a> Relays<'a> {
-    pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions, format: Format) -> Self {
+    pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions) -> Self {
         let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1))).sum();
         let running =
             conditions.relays.values().filter(|readiness| **readiness != Readiness::Gone).count().max(1);
         // A quarter over the mean, since each seat has two relays.
         let (homes, most_for_a_home) = (Homes::of(map), 5 * seats / (2 * running as u64));
-        let teams = Teams::new(map, roster).filter(|_| format >= Format::V4);
+        let teams = Teams::new(map, roster);
         let (loads, regions) = Default::default();
         let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, regions, teams };
         for (feeder, placement) in map.placements.iter().enumerate() {
             placement.relays.into_iter().for_each(|relay| relays.count(feeder, relay, 1));
         }
         relays
-    }
-
-    /// A pair for a new feeder: the best there are, even if they are down.
-    pub fn place(&mut self, feeder: usize) -> [u16; 2] {
-        let first = self.best(feeder, None, Readiness::Gone).unwrap_or(0);
-        self.count(feeder, first, 1);
-        let second = self.best(feeder, Some(first), Readiness::Gone).unwrap_or(first);
-        self.count(feeder, second, 1);
-        [first, second]
     }
 
     pub fn repair(&mut self, order: &[usize], placements: &mut [Placement]) {
@@ -162,27 +103,24 @@ impl<'a> Relays<'a> {
     }
 
     /// Deals the pairs again that a team has just chosen for some feeders, so that each pair has a stretch of them and
-    /// keeps its load. `before` lacks the feeders that are new. The others trade only with those that had the same pair.
+    /// keeps its load. Feeders trade only with those that had the same pair `before`.
     pub fn gather(&mut self, before: &[Placement], placements: &mut [Placement]) {
         let Some(teams) = &self.teams else { return };
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (feeder, placement) in placements.iter().enumerate() {
-            let (old, region) =
-                (before.get(feeder).map(|it| it.relays), self.roster.feeders()[feeder].region);
-            if old != Some(placement.relays) {
+            let (old, region) = (before[feeder].relays, self.roster.feeders()[feeder].region);
+            if old != placement.relays {
                 groups.entry((region, teams.of_feeder[feeder], old)).or_default().push(feeder);
             }
         }
-        for ((.., old), mut feeders) in groups {
+        for mut feeders in groups.into_values() {
             // The others were placed around the largest.
             let all: u64 = feeders.iter().map(|&it| self.seats(it)).sum();
             let most = 2 * all / feeders.len() as u64;
             feeders.retain(|&it| self.seats(it) <= most);
             let mut shares = BTreeMap::<[u16; 2], u64>::new();
             for &feeder in &feeders {
-                let pair @ [one, other] = placements[feeder].relays;
-                let pair = if old.is_none() { [one.min(other), one.max(other)] } else { pair };
-                *shares.entry(pair).or_default() += self.seats(feeder);
+                *shares.entry(placements[feeder].relays).or_default() += self.seats(feeder);
             }
             let busiest =
                 |relays: &Self| shares.keys().flatten().map(|&it| relays.load(it)).max().unwrap_or(0);
@@ -260,7 +198,7 @@ impl<'a> Relays<'a> {
         let used = self.regions.get(&self.roster.feeders()[feeder].region);
         let staying =
             used.into_iter().flatten().filter(|(relay, _)| self.readiness(**relay) < Readiness::Draining);
-        let full = self.teams.is_none() && staying.count() >= MAX_PER_REGION;
+        let full = self.teams.is_none() && staying.count() >= MAX_RELAYS_PER_REGION;
         let able = self.conditions.relays.iter().filter(|&(&relay, &readiness)| {
             Some(relay) != partner
                 && readiness <= worst
@@ -334,9 +272,4 @@ impl<'a> Relays<'a> {
         *used.entry(relay).or_default() += sign;
         used.retain(|_, feeders| *feeders > 0);
     }
-}
-
-/// No two numbers have the same result.
-pub fn scrambled(number: u32) -> u32 {
-    (0..3).fold(number, |it, _| (it ^ it >> 15).wrapping_add(1).wrapping_mul(0x9E37_79B1))
 }
