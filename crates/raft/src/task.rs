@@ -83,8 +83,11 @@ pub struct Task {
     /// None once the coordinator has caught up.
     guard: Option<Guard>,
     raft: Option<Raft>,
-    /// Each may end with another coordinator's log status.
-    jobs: JoinSet<Option<(Index, LogStatus)>>,
+    jobs: JoinSet<Option<()>>,
+    /// Questions for a log status. Each ends with the coordinator that was asked, and any answer.
+    questions: JoinSet<(Index, Option<LogStatus>)>,
+    /// The coordinators with an open question. Asking those again would give a slow one more to do, the slower it gets.
+    asked: BTreeSet<Index>,
     member_change: JoinSet<()>,
     /// Only while it leads.
     fitness: Option<Fitness>,
@@ -135,6 +138,8 @@ impl Task {
             started: Instant::now(),
             raft: None,
             jobs: JoinSet::new(),
+            questions: JoinSet::new(),
+            asked: BTreeSet::new(),
             member_change: JoinSet::new(),
             fitness: None,
             probes: JoinSet::new(),
@@ -157,8 +162,10 @@ impl Task {
                     Some(input) => self.on_input(input),
                     None => return,
                 },
-                Some(done) = self.jobs.join_next() => {
-                    if let Ok(Some((from, log_status))) = done {
+                Some(_) = self.jobs.join_next() => {}
+                Some(Ok((from, answer))) = self.questions.join_next() => {
+                    self.asked.remove(&from);
+                    if let Some(log_status) = answer {
                         self.on_log_status(from, log_status).await;
                     }
                 }
@@ -366,12 +373,12 @@ impl Task {
     }
 
     fn ask_log_statuses(&mut self, others: BTreeSet<Index>) {
-        for other in others.into_iter().take(MAX_JOBS.saturating_sub(self.jobs.len())) {
+        for other in others.into_iter().filter(|other| self.asked.insert(*other)) {
             let exchange = self.exchange.clone();
-            self.jobs.spawn(async move {
-                match exchange.call(other, Call::LogStatus, LOG_STATUS_TIMEOUT).await? {
-                    Answer::LogStatus(log_status) => Some((other, log_status)),
-                    _ => None,
+            self.questions.spawn(async move {
+                match exchange.call(other, Call::LogStatus, LOG_STATUS_TIMEOUT).await {
+                    Some(Answer::LogStatus(log_status)) => (other, Some(log_status)),
+                    _ => (other, None),
                 }
             });
         }
@@ -470,7 +477,7 @@ impl Task {
 
     fn spawn(&mut self, job: impl Future<Output = Option<()>> + Send + 'static) {
         if self.jobs.len() < MAX_JOBS {
-            self.jobs.spawn(async { job.await.and(None) });
+            self.jobs.spawn(job);
         }
     }
 

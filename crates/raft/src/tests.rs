@@ -15,8 +15,8 @@ use super::file::{Contents, Ending};
 use super::machine::Machine;
 use super::origin::Home;
 use super::record::{NAME, Record};
-use super::rpc::Packet;
-use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
+use super::rpc::{Call, Packet};
+use super::{Entry, LogId, Options, Provenance, Replica, SnapshotMeta, Store, Types, Vote};
 
 struct Closer(Store);
 
@@ -331,4 +331,26 @@ fn an_entry_of_an_earlier_term_contradicts_a_log_as_one_of_a_later_does() {
     let contradicts = |(term, index)| own.contradicts(entry(7, 7).log_id, entry(term, index).log_id);
     assert!([(3, 2), (1, 4), (2, 6), (9, 7), (2, 8), (6, 90)].into_iter().all(contradicts));
     assert!(![(1, 2), (2, 4), (7, 6), (7, 8), (9, 8)].into_iter().any(contradicts));
+}
+
+#[test]
+fn a_starting_coordinator_asks_a_slow_one_only_one_question_at_a_time() {
+    let (posted, packets) = std::sync::mpsc::channel();
+    let _replica = Replica::start(Options {
+        me: 0,
+        boot: 0,
+        coordinators: [0, 1].map(|index| (index, ([127, 0, 0, 1], index).into())).into(),
+        form: true,
+        disk: Arc::new(MemoryDisk::new()),
+        provenance: Provenance::default(),
+        post: Box::new(move |_, bytes| _ = posted.send(bytes)),
+        wake: Box::new(|| {}),
+    })
+    .unwrap();
+    let ids =
+        Vec::from_iter(packets.iter().take(20).map(|bytes| match postcard::from_bytes(&bytes).unwrap() {
+            Packet::Call(id, _, Call::LogStatus) => id,
+            _ => panic!("it has heard nobody, so it can only ask"),
+        }));
+    assert!(ids.is_sorted() && ids[0] < ids[19], "{ids:?}");
 }
