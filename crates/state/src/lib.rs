@@ -11,6 +11,7 @@ pub mod first_placement;
 mod folders;
 mod format;
 mod history;
+mod invariants;
 pub mod legacy;
 pub mod missing_files;
 mod orders;
@@ -350,6 +351,14 @@ pub struct Cluster {
 impl State {
     /// Applies the entry at `position`, which is at least 1. That gives the version of whatever it changes.
     pub fn apply(&mut self, position: u64, command: &Command) {
+        let before = cfg!(debug_assertions).then(|| invariants::Rising::of(self));
+        self.apply_unchecked(position, command);
+        if let Some(before) = before {
+            invariants::check(self, &before, command);
+        }
+    }
+
+    fn apply_unchecked(&mut self, position: u64, command: &Command) {
         self.settings_before = self.settings_version();
         let index = self.history.base + position;
         match *command {
