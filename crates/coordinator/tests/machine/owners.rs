@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nordlicht_coordinator::placement::aggregators::{Condition, Presence, place_new_regions, replan};
+use nordlicht_coordinator::placement::aggregators::{Condition, Presence, replan};
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::{ClusterMap, NodeInfo, NodeState, Owners, Role, Roster, Settings};
+use nordlicht_state::first_placement::place_new_regions;
 
 /// Aggregator `n` is in site `n % 3`. In each round, one that runs fetches from the owners that run.
 struct Bench {

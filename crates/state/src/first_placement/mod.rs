@@ -15,6 +15,7 @@ use std::cmp::Reverse;
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::WINDOW_MS;
 
+pub use self::aggregators::place_new_regions;
 use self::gateways::Holders;
 pub use self::partners::Partners;
 use self::relays::Relays;
@@ -59,7 +60,7 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) 
         relays.gather(map.placements.len(), &mut placements);
     }
     map.placements = placements;
-    aggregators::place_new_regions(map, roster);
+    place_new_regions(map, roster);
 }
 
 /// Gives every feeder two relays, whichever it had.
