@@ -72,7 +72,9 @@ fn a_roster_with_under_twice_the_quorum_lowers_it_for_good() {
     let mut state = started();
     raise(&mut state, 16, 0);
     for (enrolled, meters) in [(31, 16), (12, 6), (80, 6)] {
-        state.cluster.as_mut().unwrap().roster = Roster::numbered(&[enrolled, 0], 1).into();
+        let (cluster, mut roster) = (state.cluster.as_mut().unwrap(), Roster::numbered(&[enrolled, 0], 1));
+        roster.version = cluster.roster.version;
+        cluster.roster = roster.into();
         change(&mut state, SafeguardsChange::FitRoster);
         assert_eq!(raise(&mut state, 16, 0), meters);
     }
