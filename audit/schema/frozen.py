@@ -11,7 +11,20 @@ from pathlib import Path
 
 RECORD = Path(__file__).with_name("frozen.txt")
 CRATES = Path(__file__).resolve().parents[2] / "crates"
-SERVERS = "aggregator archive controller coordinator core gateway lease raft relay state store wire".split()
+SERVERS = [
+    "aggregator",
+    "archive",
+    "controller",
+    "coordinator",
+    "core",
+    "gateway",
+    "lease",
+    "raft",
+    "relay",
+    "state",
+    "store",
+    "wire",
+]
 SERIALISED = re.compile(
     r"^#\[[^\]]*derive\([^\]]*Serialize.*?^(?:pub\S* )?(?:struct|enum) (?:[^\n]*;|.*?^\})", re.M | re.S
 )
