@@ -17,5 +17,5 @@ mod vacancy;
 pub use logs::{Hour, Logs};
 pub use rebuild::{Rebuilt, damaged_among, rebuild};
 pub use recovery::newest_roster;
-pub use s3::{of_node, open};
+pub use s3::{of_cluster, of_node, open};
 pub use upkeep::{Cluster, Round, Upkeep};

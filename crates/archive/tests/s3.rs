@@ -10,9 +10,9 @@ use nordlicht_store::{Archive, is_damage};
 fn archive(cluster: &str, spoil: impl Fn(&mut ArchiveConfig, &mut ArchiveKey)) -> Archive {
     let [id, secret] = ArchiveKey::VARIABLES.map(|name| std::env::var(name).unwrap());
     let url = format!("{}/s3-test", std::env::var("NORDLICHT_ARCHIVE_URL").unwrap());
-    let (mut config, mut key) = (ArchiveConfig { url, region: None, after_s: 0 }, ArchiveKey { id, secret });
+    let (mut config, mut key) = (ArchiveConfig::at(url), ArchiveKey { id, secret });
     spoil(&mut config, &mut key);
-    nordlicht_archive::open(&config, &key, cluster).unwrap()
+    nordlicht_archive::open(&config, Some(&key), cluster).unwrap()
 }
 
 fn pattern(range: Range<u64>) -> std::io::Result<Bytes> {

@@ -9,14 +9,14 @@ use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::{DeviceId, FeederId, RegionId};
 
 use crate::caveats::Caveats;
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
 use crate::table::{self, Table};
-use crate::{commands, follow, history, prequalify, products, readings, report};
+use crate::{closed, commands, device, energy, follow, history, prequalify, products, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,6 +51,19 @@ pub enum Export {
     Commands(Options),
     /// What each product had committed and was asked, by the quarter of an hour
     Products(Options),
+    /// Each device's energy by the quarter of an hour, with its gaps
+    Energy(Options),
+    /// One device's readings, in the order of time
+    #[command(long_flag = "device")]
+    Device {
+        #[arg(value_name = "ID")]
+        device: DeviceId,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Every closed hour that is not there yet, to a folder or an S3 bucket
+    #[command(long_flag = "final")]
+    Final(closed::Options),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -106,12 +119,36 @@ impl Command {
                 );
                 options.export("quarters", products::COLUMNS, Step::Minute, products::export)
             }
+            Export::Energy(options) => options.export_aligned(
+                "quarters",
+                energy::COLUMNS,
+                |selection| selection.keep_ended(energy::QUARTER),
+                energy::export,
+            ),
+            Export::Device { device, options } => {
+                ensure!(
+                    options.feeder.is_empty() && options.region.is_empty(),
+                    "--device takes no --feeder or --region"
+                );
+                options.export("readings", table::READINGS, Step::Window, |client, selection, output, bar| {
+                    device::export(client, selection, device, output, bar)
+                })
+            }
+            Export::Final(options) => return options.run(),
             Export::Commands(options) => {
                 options.export("commands", table::COMMANDS, Step::Window, commands::export)
             }
         }?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+pub fn progress(what: &str) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
+    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.set_message(format!("Exporting {what}"));
+    bar.enable_steady_tick(Duration::from_millis(200));
+    Ok(bar)
 }
 
 impl Options {
@@ -122,16 +159,23 @@ impl Options {
         step: Step,
         fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
     ) -> Result<()> {
+        self.export_aligned(what, table, |selection| selection.prepare_export(step), fill)
+    }
+
+    fn export_aligned<T>(
+        &self,
+        what: &str,
+        table: Table<T>,
+        align: impl FnOnce(&mut Selection) -> Result<()>,
+        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
+    ) -> Result<()> {
         let caveats = Caveats::default();
         let output = Output::create(&self.out, table, caveats.clone())?;
         let (client, mut selection) = self.source.select(&self.region, &self.feeder, caveats)?;
-        selection.prepare_export(step)?;
+        align(&mut selection)?;
         selection.settle(&client, &self.region, &self.feeder)?;
 
-        let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
-        let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-        bar.set_message(format!("Exporting {what}"));
-        bar.enable_steady_tick(Duration::from_millis(200));
+        let bar = progress(what)?;
         fill(&client, &selection, &output, &bar)?;
         let rows = output.finish()?;
         bar.finish_and_clear();

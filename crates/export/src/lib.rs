@@ -5,8 +5,11 @@ extern crate nordlicht_runtime;
 
 mod caveats;
 pub mod cli;
+mod closed;
 mod commands;
 mod csv;
+mod device;
+mod energy;
 mod follow;
 mod history;
 mod omissions;
@@ -20,7 +23,9 @@ mod report;
 mod retry;
 mod selection;
 mod signals;
+mod sorted;
 mod source;
 mod table;
 #[cfg(test)]
 mod testing;
+mod turns;

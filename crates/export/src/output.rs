@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ::parquet::file::metadata::KeyValue;
 use ::parquet::file::writer::SerializedFileWriter;
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::{NamedTempFile, TempPath};
@@ -100,14 +99,7 @@ impl<T> Output<T> {
                     }
                     file
                 }
-                Sink::Parquet(_, file) => {
-                    let mut file = file.into_inner().expect(POISONED);
-                    if let Some(words) = caveats.words() {
-                        let text = [vec![words], caveats.lines()].concat().join("\n");
-                        file.append_key_value_metadata(KeyValue::new(Caveats::NAME.into(), text));
-                    }
-                    file.into_inner()?
-                }
+                Sink::Parquet(_, file) => parquet::finish(file.into_inner().expect(POISONED), &caveats)?,
             };
             file.sync_all()?;
             partial.persist(&path)?;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
@@ -15,6 +16,9 @@ use parquet::schema::types::SchemaDescriptor;
 
 use crate::caveats::Caveats;
 use crate::table::{Getter, Table};
+
+/// A reader skips whole pages without decoding them. Smaller ones compress worse.
+const PAGE_ROWS: usize = 1 << 14;
 
 pub struct Layout {
     schema: SchemaDescriptor,
@@ -30,7 +34,7 @@ impl Layout {
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true)
-            .set_data_page_row_count_limit(usize::MAX);
+            .set_data_page_row_count_limit(PAGE_ROWS);
         let mut fields = String::new();
         for &(name, ref getter) in table {
             fields += &match getter {
@@ -44,9 +48,9 @@ impl Layout {
                 Getter::WordOrNull(_) => format!("optional binary {name} (STRING);"),
             };
             properties = match getter {
-                Getter::Word(_) | Getter::WordOrNull(_) => {
-                    properties.set_column_dictionary_enabled(name.into(), true)
-                }
+                Getter::Word(_) | Getter::WordOrNull(_) => properties
+                    .set_column_dictionary_enabled(name.into(), true)
+                    .set_column_statistics_enabled(name.into(), EnabledStatistics::None),
                 Getter::Time(_) | Getter::Long(_) | Getter::LongOrNull(_) => {
                     properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
                 }
@@ -92,6 +96,15 @@ impl Layout {
         }
         Ok(RowGroup(columns))
     }
+}
+
+/// Ends the file, with the caveats in its metadata.
+pub fn finish<W: Write + Send>(mut file: SerializedFileWriter<W>, caveats: &Caveats) -> Result<W> {
+    if let Some(words) = caveats.words() {
+        let text = [vec![words], caveats.lines()].concat().join("\n");
+        file.append_key_value_metadata(KeyValue::new(Caveats::NAME.into(), text));
+    }
+    Ok(file.into_inner()?)
 }
 
 impl RowGroup {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use nordlicht_api::client::Error;
 
 /// Longer than the 25 s for which an aggregator that has just started repairs its command log.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// An answer that may be short, and may be whole once a gateway or aggregator has caught up.
@@ -19,15 +19,23 @@ impl std::fmt::Display for Doubt {
     }
 }
 
-/// Repeats `attempt` while the cluster is unavailable or in [`Doubt`]. Its argument says whether it has failed before.
-pub fn retry<T>(mut attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
+/// Whether the cluster is unavailable or in [`Doubt`].
+pub fn is_passing(error: &anyhow::Error) -> bool {
+    error.is::<Doubt>() || matches!(error.downcast_ref(), Some(Error::Unavailable(_)))
+}
+
+/// Repeats `attempt` while its error [is passing](is_passing). Its argument says whether it has failed before.
+pub fn retry<T>(attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
+    retry_for(PATIENCE, attempt)
+}
+
+/// It tries a second time even without any `patience`.
+pub fn retry_for<T>(patience: Duration, mut attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
     let mut failing_since: Option<Instant> = None;
     loop {
         match attempt(failing_since.is_some()) {
-            Err(error)
-                if (error.is::<Doubt>() || matches!(error.downcast_ref(), Some(Error::Unavailable(_))))
-                    && failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
-            {
+            Err(error) if is_passing(&error) && failing_since.is_none_or(|it| it.elapsed() < patience) => {
+                failing_since.get_or_insert_with(Instant::now);
                 std::thread::sleep(PAUSE);
             }
             outcome => return outcome,

@@ -106,6 +106,19 @@ impl Selection {
         Ok(())
     }
 
+    /// Makes the range that of the periods of `length` windows that end in it. So adjoining ranges share
+    /// none and lack none, and one up to now needs no wait.
+    pub fn keep_ended(&mut self, length: u64) -> Result<()> {
+        let [start, end] = [self.windows.start, self.windows.end].map(|it| Window(it.0 - it.0 % length));
+        ensure!(
+            end <= Window::of_ms(self.now_ms + MOST_AHEAD_MS),
+            "--to is after the cluster's time ({})",
+            moment::text(self.now_ms)
+        );
+        self.windows = start..end;
+        Ok(())
+    }
+
     /// Leaves out the windows that had not begun.
     pub fn end_by_now(&mut self) {
         self.windows.end = self.windows.end.min(Window(self.now_ms.div_ceil(WINDOW_MS)));

@@ -1,5 +1,6 @@
 //! An S3-compatible object store as the [`Bucket`] of an [`Archive`].
 
+mod credentials;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -13,13 +14,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
-use nordlicht_runtime::{ArchiveConfig, ArchiveKey, NodeConfig};
+use nordlicht_runtime::{ArchiveConfig, ArchiveKey, NodeConfig, Secrets};
 use nordlicht_store::{Archive, Bucket, HiddenVersion};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{HttpConnector, ReqwestConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, Error, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
 use self::versions::Versions;
@@ -27,6 +28,8 @@ use self::versions::Versions;
 /// S3 takes at most 10,000 parts, so an object may have 160 GB.
 const PART_BYTES: u64 = 16 << 20;
 const PARTS_IN_FLIGHT: usize = 3;
+/// For each request of an upload, however long its tries take. The pauses between them add up to about 5 s.
+const UPLOAD_RETRIES: usize = 6;
 /// For the next bytes of an answer, and at first for a whole part of an upload.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The patience with a part doubles whenever it runs out, at most this often. That is enough for 100 kbit/s.
@@ -34,16 +37,26 @@ const MOST_DOUBLINGS: u64 = 7;
 
 /// The node's archive, if the cluster has one. It asks the store nothing yet.
 pub fn of_node(config: &NodeConfig) -> Result<Option<Archive>> {
-    let open = |archive| open(archive, config.secrets.archive_key()?, &config.secrets.cluster());
-    config.archive.as_ref().map(open).transpose()
+    config.archive.as_ref().map(|archive| of_cluster(archive, &config.secrets)).transpose()
 }
 
 /// Each cluster has a folder of its own in the bucket, so that two can't overwrite each other's files.
-pub fn open(config: &ArchiveConfig, key: &ArchiveKey, cluster: &str) -> Result<Archive> {
-    open_with(PATIENCE, config, key, cluster)
+pub fn of_cluster(config: &ArchiveConfig, secrets: &Secrets) -> Result<Archive> {
+    let key = (!config.key_from_environment).then(|| secrets.archive_key()).transpose()?;
+    open(config, key, &secrets.cluster())
 }
 
-fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, cluster: &str) -> Result<Archive> {
+/// The objects in a `folder` below the URL, which may be empty. Without a `key`, the environment must lead to one.
+pub fn open(config: &ArchiveConfig, key: Option<&ArchiveKey>, folder: &str) -> Result<Archive> {
+    open_with(PATIENCE, config, key, folder)
+}
+
+fn open_with(
+    patience: Duration,
+    config: &ArchiveConfig,
+    key: Option<&ArchiveKey>,
+    folder: &str,
+) -> Result<Archive> {
     // It fails only if it has been done before.
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
     rustls::crypto::ring::default_provider().install_default().ok();
@@ -54,42 +67,51 @@ fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, clust
         // Plain text stays on this machine. Only naming a proxy, here for no host, turns off the environment's.
         options = options
             .with_allow_http(true)
+            // A bare image has none, and only a role's keys may have to be fetched by TLS.
+            .with_no_system_certificates(key.is_some())
             .with_proxy_url(place.endpoint)
             .with_proxy_excludes("*,0.0.0.0/0,::/0");
     }
     let region = config.region.as_deref().unwrap_or("us-east-1");
-    let versions = Versions {
-        client: ReqwestConnector::default().connect(&options.clone().with_read_timeout(patience))?,
-        bucket: format!("{}/{}", place.endpoint, place.bucket).parse()?,
-        region: region.to_owned(),
-        credential: AwsCredential { key_id: key.id.clone(), secret_key: key.secret.clone(), token: None },
-    };
-    // With a key given, it looks for no other: neither in the environment nor at a metadata service.
     let builder = AmazonS3Builder::new()
         .with_endpoint(place.endpoint)
         .with_bucket_name(place.bucket)
         .with_region(region)
-        .with_access_key_id(&key.id)
-        .with_secret_access_key(&key.secret)
+        // A bucket with Object Lock takes no upload without one. The signature has this hash already.
+        .with_checksum_algorithm(Checksum::SHA256)
         // Some stores lack the bulk call, and an odd answer to it panics in the library.
-        .with_disable_bulk_delete(true)
+        .with_disable_bulk_delete(true);
+    let unusable = || format!("cannot use the bucket at {}", config.url);
+    let reading = options.clone().with_read_timeout(patience);
+    let store = credentials::sign(builder.clone(), key, |name| std::env::var(name).ok())?
+        .with_client_options(reading.clone())
         .with_retry(RetryConfig {
             max_retries: 3,
             retry_timeout: Duration::from_secs(5),
             ..RetryConfig::default()
-        });
-    let build = |options| {
-        let built = builder.clone().with_client_options(options).build();
-        built.with_context(|| format!("cannot use the archive at {}", config.url))
+        })
+        .build()
+        .with_context(unusable)?;
+    // The wait for an answer includes the sending of its request, so `S3::send` times uploads, with their retries.
+    let backoff = BackoffConfig { init_backoff: patience / 200, max_backoff: patience / 15, base: 2.0 };
+    let uploads = builder
+        .with_credentials(store.credentials().clone())
+        .with_client_options(options)
+        .with_retry(RetryConfig { max_retries: UPLOAD_RETRIES, retry_timeout: Duration::MAX, backoff })
+        .build()
+        .with_context(unusable)?;
+    let versions = Versions {
+        client: ReqwestConnector::default().connect(&reading)?,
+        bucket: format!("{}/{}", place.endpoint, place.bucket).parse()?,
+        region: region.to_owned(),
+        credentials: store.credentials().clone(),
     };
-    // The wait for an answer includes the sending of its request, so uploads are timed here.
-    let (store, uploads) = (build(options.clone().with_read_timeout(patience))?, build(options)?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("archive")
         .enable_all()
         .build()?;
-    let folder = Path::from(format!("{}/{cluster}", place.prefix));
+    let folder = Path::from(format!("{}/{folder}", place.prefix));
     Ok(Archive(Arc::new(S3 {
         store,
         uploads,
@@ -158,7 +180,7 @@ impl S3 {
     }
 
     fn path(&self, name: &str) -> Path {
-        self.folder.clone().join(name)
+        Path::from(format!("{}/{name}", self.folder))
     }
 }
 
@@ -181,9 +203,9 @@ impl Bucket for S3 {
         self.wait(async { Ok(self.store.get_range(&self.path(name), range).await?) })
     }
 
-    /// Those in subfolders are not the cluster's, whatever their names.
+    /// Those in subfolders that the prefix doesn't name are not the cluster's, whatever their names.
     fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
-        let folder = format!("{}/", self.folder);
+        let folder = String::from_iter(self.folder.parts().map(|part| format!("{}/", part.as_ref())));
         let (prefix, mut objects, mut page_token) = (format!("{folder}{prefix}"), Vec::new(), None);
         let mut seen_tokens = BTreeSet::new();
         loop {
@@ -191,9 +213,9 @@ impl Bucket for S3 {
                 PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
             let page = self.wait(async { Ok(self.store.list_paginated(Some(&prefix), options).await?) })?;
             objects.extend(page.result.objects.into_iter().filter_map(|object| {
-                let name =
-                    object.location.as_ref().strip_prefix(&folder).filter(|name| !name.contains('/'))?;
-                Some((name.to_owned(), object.size))
+                let path = object.location.as_ref();
+                path.strip_prefix(&prefix).filter(|rest| !rest.contains('/'))?;
+                Some((path[folder.len()..].to_owned(), object.size))
             }));
             // Some stores end a listing with an empty token.
             page_token = page.page_token.filter(|token| !token.is_empty());

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use super::*;
 
-/// It answers each request by its first line.
+/// It answers each request by its head, which has the first line and then the headers.
 fn serve(answer: impl Fn(&str) -> String + Send + Sync + 'static) -> String {
     serve_with_status(move |request| (200, answer(request)))
 }
@@ -20,7 +20,7 @@ fn serve_with_status(answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'sta
             (&mut reader).lines().map_while(Result::ok).take_while(|it| !it.is_empty()).collect();
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         io::copy(&mut reader.take(length.unwrap_or(0)), &mut io::sink())?;
-        let (status, body) = answer(head.first().map_or("", String::as_str));
+        let (status, body) = answer(&head.join("\n"));
         let head = format!(
             "HTTP/1.1 {status} X\r\nETag: \"0\"\r\nConnection: close\r\nContent-Length: {}",
             body.len()
@@ -37,8 +37,8 @@ fn serve_with_status(answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'sta
 }
 
 fn bucket(url: &str, patience: Duration) -> Arc<dyn Bucket> {
-    let config = ArchiveConfig { url: format!("{url}/bucket"), region: None, after_s: 0 };
-    open_with(patience, &config, &ArchiveKey { id: "id".into(), secret: "secret".into() }, "grid").unwrap().0
+    let key = ArchiveKey { id: "id".into(), secret: "secret".into() };
+    open_with(patience, &ArchiveConfig::at(format!("{url}/bucket")), Some(&key), "grid").unwrap().0
 }
 
 fn put(bucket: &dyn Bucket) -> io::Result<()> {
@@ -106,7 +106,7 @@ fn an_upload_fails_if_its_completion_has_an_error_under_status_200() {
         .to_owned()
     });
     let zeros = |range: Range<u64>| Ok(vec![0; (range.end - range.start) as usize].into());
-    assert!(bucket(&url, PATIENCE).put("x", PART_BYTES + 1, &zeros).is_err());
+    assert!(bucket(&url, PATIENCE / 6).put("x", PART_BYTES + 1, &zeros).is_err());
 }
 
 #[test]
@@ -129,6 +129,51 @@ fn an_upload_that_is_too_slow_gets_longer_at_each_try() {
 }
 
 #[test]
+fn an_upload_has_a_checksum_and_outlasts_slow_refusals_and_quick_ones() {
+    let tries = AtomicU64::new(0);
+    let url = serve_with_status(move |request| match tries.fetch_add(1, Relaxed) {
+        _ if !request.contains("x-amz-checksum-sha256: ") => (400, String::new()),
+        0 => {
+            // Longer than reads are retried for.
+            std::thread::sleep(Duration::from_millis(5200));
+            (503, "SlowDown".into())
+        }
+        1..5 => (503, "SlowDown".into()),
+        _ => (200, String::new()),
+    });
+    put(&*bucket(&url, PATIENCE)).unwrap();
+}
+
+#[test]
+fn a_key_that_has_expired_is_fetched_anew() {
+    const STORE: &str = "NORDLICHT_TEST_STORE";
+    if let Ok(url) = std::env::var(STORE) {
+        let bucket = open(&ArchiveConfig::at(format!("{url}/bucket")), None, "grid").unwrap().0;
+        return (0..2).for_each(|_| put(&*bucket).unwrap());
+    }
+    let issued = AtomicU64::new(0);
+    let issuer = serve(move |_| {
+        let (token, expiry) = (issued.fetch_add(1, Relaxed), "2020-01-01T00:00:00Z");
+        format!(
+            r#"{{"AccessKeyId": "id", "SecretAccessKey": "secret", "Token": "{token}", "Expiration": "{expiry}"}}"#
+        )
+    });
+    let (seen, tokens) = std::sync::mpsc::channel();
+    let store = serve(move |request| {
+        let token = request.lines().find_map(|line| line.strip_prefix("x-amz-security-token: "));
+        seen.send(token.map(str::to_owned)).unwrap();
+        String::new()
+    });
+    let mut upload = Command::new(std::env::current_exe().unwrap());
+    let identity = tempfile::NamedTempFile::new().unwrap();
+    upload.arg("a_key_that_has_expired").env_clear().env(STORE, store);
+    upload.env("AWS_CONTAINER_CREDENTIALS_FULL_URI", issuer);
+    let output = upload.env("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", identity.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(Vec::from_iter(tokens.try_iter().flatten()), ["0", "1"]);
+}
+
+#[test]
 fn plain_http_goes_to_no_proxy() {
     const STORE: &str = "NORDLICHT_TEST_STORE";
     if let Ok(url) = std::env::var(STORE) {
@@ -147,6 +192,8 @@ fn plain_http_goes_to_no_proxy() {
     // The environment is the process's, so the upload has one of its own.
     let mut upload = Command::new(std::env::current_exe().unwrap());
     upload.arg("plain_http_goes_to_no_proxy").env_clear().env(STORE, store).env("http_proxy", proxy);
+    // Nor does it need the machine's certificate authorities.
+    upload.env("SSL_CERT_FILE", "/dev/null");
     assert!(upload.output().unwrap().status.success());
     assert_eq!((stored.load(Relaxed), proxied.load(Relaxed)), (1, 0));
 }

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use nordlicht_store::HiddenVersion;
-use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
 use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
@@ -14,7 +14,7 @@ pub struct Versions {
     pub client: HttpClient,
     pub bucket: Url,
     pub region: String,
-    pub credential: AwsCredential,
+    pub credentials: AwsCredentialProvider,
 }
 
 #[derive(Deserialize)]
@@ -91,7 +91,8 @@ impl Versions {
         let query = url.query().unwrap_or_default().replace('+', "%20");
         let address = format!("{}{}?{query}", url.origin().ascii_serialization(), url.path());
         *request.uri_mut() = address.parse().map_err(io::Error::other)?;
-        AwsAuthorizer::new(&self.credential, "s3", &self.region).try_authorize(&mut request, None)?;
+        let credential = self.credentials.get_credential().await?;
+        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut request, None)?;
         let response = self.client.execute(request).await.map_err(io::Error::other)?;
         let kind = match response.status() {
             status if status.is_success() => {

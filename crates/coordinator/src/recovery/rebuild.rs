@@ -33,7 +33,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         ensure!(!log.exists(), "{} exists; restore from it, or empty every data folder first", log.display());
     }
     let (secrets, bar) = (cluster.archive_secrets()?, ProgressBar::no_length());
-    let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
+    let archive = nordlicht_archive::of_cluster(config, &secrets)?;
     let now = ClusterTime(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
     let Rebuilt { mut catalogue, complete_until, roster, settings, mut faults, is_listed } =
         nordlicht_archive::rebuild(&archive, now, founded_ms, |files| {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Result, bail, ensure};
 use check::Missing;
+pub use fetch::first_window;
 use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::Client;
 use nordlicht_api::moment;
@@ -25,9 +26,7 @@ use crate::output::{Batch, Output};
 use crate::retry::{Doubt, retry};
 use crate::selection::Selection;
 use crate::table::Reading;
-
-/// More would only load the cluster: each has one request open at a time.
-const MAX_THREADS: usize = 8;
+use crate::turns::MAX_THREADS;
 
 /// What an export can't vouch for, in readings. Without `allow_missing`, only readings that may still come.
 #[derive(Default)]

@@ -50,10 +50,7 @@ fn is_followed(status: &Status) -> bool {
 fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
     let _permit = cluster::permit();
     let (is_open, url) = gate();
-    let mut cluster = with_old_data(&ClusterSpec {
-        archive: Some(ArchiveConfig { url, region: None, after_s: 0 }),
-        ..spec()
-    });
+    let mut cluster = with_old_data(&ClusterSpec { archive: Some(ArchiveConfig::at(url)), ..spec() });
     // A backup from before any file was sealed.
     cluster
         .nodes()
@@ -93,7 +90,7 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
 
     cluster.kill_all();
     let (secrets, url) = (cluster.dir.archive_secrets().unwrap(), cluster.dir.spec.archive.as_ref().unwrap());
-    let store = nordlicht_archive::open(url, secrets.archive_key().unwrap(), &secrets.cluster()).unwrap().0;
+    let store = nordlicht_archive::of_cluster(url, &secrets).unwrap().0;
     let (name, size) = store.objects("readings-").unwrap().remove(0);
     let bytes = store.get(&name, 0..size).unwrap();
     store.delete(&name).unwrap();

@@ -16,6 +16,11 @@ pub struct ArchiveConfig {
     /// How long readings also stay on the gateways.
     #[serde(default = "a_day")]
     pub after_s: u64,
+    // Gains keys that expire and renew themselves; nothing to measure. Off, since each node's environment must then
+    // name a role. Turn it on where the platform gives out roles. See journal/archive-credentials.md.
+    /// Nodes get their keys as `AWS_` variables say, and their secrets hold none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub key_from_environment: bool,
 }
 
 fn a_day() -> u64 {
@@ -29,6 +34,11 @@ pub struct Place<'a> {
 }
 
 impl ArchiveConfig {
+    /// Readings leave the gateways as soon as they are there.
+    pub fn at(url: String) -> Self {
+        Self { url, region: None, after_s: 0, key_from_environment: false }
+    }
+
     pub fn place(&self) -> Result<Place<'_>, String> {
         let (url, wrong) =
             (&self.url, || "write `url` as \"https://HOST/BUCKET\", or with a folder after it".to_owned());
@@ -84,7 +94,7 @@ mod tests {
     use super::*;
 
     fn place(url: &str) -> Result<[String; 3], String> {
-        let config = ArchiveConfig { url: url.into(), region: None, after_s: 0 };
+        let config = ArchiveConfig::at(url.into());
         config.place().map(|it| [it.endpoint, it.bucket, it.prefix].map(str::to_owned))
     }
 

@@ -134,7 +134,9 @@ impl RootKeys {
     /// Notes the nodes that are new, and certifies the aggregators whose names are.
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
-        if spec.archive.is_some() {
+        if spec.archive.as_ref().is_some_and(|archive| archive.key_from_environment) {
+            (self.archive, self.gateways_archive) = (None, None);
+        } else if spec.archive.is_some() {
             let variables = ArchiveKey::VARIABLES;
             let key = ArchiveKey::in_environment(variables)?.or(self.archive.clone());
             let gateways_key = ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?;

@@ -111,16 +111,27 @@ impl Block {
         bytes.len() > Self::PREFIX && bytes[CHECKSUM] == crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes()
     }
 
-    /// The rows of one seat in a block as it is stored, oldest first. It is quicker than [`Block::parse`].
+    /// The rows of one seat in a block as it is stored, oldest first.
     pub fn rows_of_seat(bytes: Bytes, seat: SeatId) -> Result<Vec<Row>, Damage> {
         let mut rows = Vec::new();
+        Self::rows_of(bytes, |other| other == seat, &mut rows).map(|_| rows)
+    }
+
+    /// Replaces `rows` with those of the `chosen` seats in a block as it is stored, and returns its feeder. Each seat's
+    /// are oldest first. It is quicker than [`Block::parse`].
+    pub fn rows_of(
+        bytes: Bytes,
+        chosen: impl Fn(SeatId) -> bool,
+        rows: &mut Vec<Row>,
+    ) -> Result<FeederId, Damage> {
+        rows.clear();
         if packed::is_packed(&bytes) {
-            Unpacker::default().rows(&bytes, |other| other == seat, &mut rows)?;
-        } else {
-            Self::parse(bytes)?.rows(&mut rows)?;
-            rows.retain(|row| row.seat == seat);
+            return Unpacker::default().rows(&bytes, chosen, rows);
         }
-        Ok(rows)
+        let block = Self::parse(bytes)?;
+        block.rows(rows)?;
+        rows.retain(|row| chosen(row.seat));
+        Ok(block.feeder)
     }
 
     /// A packed block, as sealed files have them, or one of an earlier release becomes an ordinary one with the same

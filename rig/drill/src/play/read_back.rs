@@ -153,7 +153,7 @@ fn archive(setup: &Setup) -> Result<Option<Archive>> {
         return Ok(None);
     };
     let secrets = setup.cluster.archive_secrets()?;
-    Ok(Some(nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?))
+    Ok(Some(nordlicht_archive::of_cluster(config, &secrets)?))
 }
 
 /// The gateways must have stopped.

@@ -54,11 +54,7 @@ pub fn enrols(scenario: &Scenario) -> bool {
 /// With the wrappers that carry out faults, and with the archive that the environment names, if any.
 pub fn for_drill(spec: ClusterSpec) -> ClusterSpec {
     let url = std::env::var("NORDLICHT_ARCHIVE_URL").ok().filter(|url| !url.is_empty());
-    ClusterSpec {
-        drill: true,
-        archive: url.map(|url| ArchiveConfig { url, region: None, after_s: 0 }),
-        ..spec
-    }
+    ClusterSpec { drill: true, archive: url.map(ArchiveConfig::at), ..spec }
 }
 
 fn fleet(scenario: &Scenario) -> Fleet {
