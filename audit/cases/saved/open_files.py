@@ -49,7 +49,7 @@ def manifests(folder: str) -> list[Any]:
 
 
 def one(query: str) -> Any:
-    return duckdb.sql(query).fetchall()[0][0]
+    return duckdb.execute(query).fetchall()[0][0]
 
 
 def same(first: str, second: str) -> bool:
@@ -154,7 +154,9 @@ def manifest_names_losses_and_no_outage(stage: Stage) -> Wrong | None:
     checks["only its hour names it"] = [{it["cause"] for it in hour["losses"]} for hour in hours] == [{"lost"}, set()]
     if all(checks.values()):
         checks["it is counted"] = sum(it["readings_at_least"] for it in hours[0]["losses"]) == lost
-        checks["the rest is there"] = one("select count(*) from 'lake/readings/*/*.parquet'") == 2 * EACH_HOUR * DEVICES - lost
+        checks["the rest is there"] = (
+            one("select count(*) from 'lake/readings/*/*.parquet'") == 2 * EACH_HOUR * DEVICES - lost
+        )
         checks["each device's quarter is marked"] = same(
             "select epoch_ms(start), count(*) from 'lake/energy/*/*.parquet' where gap_cause = 'lost' group by all",
             f"select {start}, {DEVICES}",

@@ -229,7 +229,7 @@ fn duckdb_finds_the_published_sums() {
     let query = manual.split("```sql").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let (cluster, windows) = Cluster::start();
     let ask = |query: &str| {
-        let script = "import duckdb, sys; print(duckdb.sql(sys.argv[1]).fetchall()[0][0])";
+        let script = "import duckdb, sys; duckdb.sql('set enable_progress_bar = false'); print(duckdb.sql(sys.argv[1]).fetchall()[0][0])";
         let output = Command::new("python3")
             .current_dir(&cluster.folder)
             .args(["-c", script, query])
