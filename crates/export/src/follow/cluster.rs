@@ -100,6 +100,10 @@ impl Look {
         })
     }
 
+    pub fn region_has_lost(&self, region: RegionId, windows: &Range<Window>) -> bool {
+        self.has_lost(|feeder| self.region_of(feeder) == Some(region), windows)
+    }
+
     /// A follower has forgotten what it delivered before `closed`, so it could not tell a new reading of that time.
     pub fn require_time_after(&self, closed: Span) -> Result<()> {
         ensure!(

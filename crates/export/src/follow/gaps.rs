@@ -47,8 +47,8 @@ impl Gaps {
         }
     }
 
-    /// Leaves out what lies before `first`.
-    pub fn report(self, first: Window, path: &Path) -> io::Result<()> {
+    /// Leaves out what lies before `first`. A gap that goes on from where the last has `ended` gets no new warning.
+    pub fn report(self, first: Window, path: &Path, ended: &mut Option<(Cause, Window)>) -> io::Result<()> {
         let mut rows = BTreeMap::<_, BTreeSet<u16>>::new();
         for ((cause, id), times) in self.0 {
             for (from, to) in times.into_iter().filter(|(_, to)| *to > first) {
@@ -62,8 +62,14 @@ impl Gaps {
         let before = file.metadata()?.len();
         let mut text = String::from(if before == 0 { "from,to,cause,ids\n" } else { "" });
         for ((from, to, cause), ids) in rows {
+            let goes_on = ended.replace((cause, to)) == Some((cause, from));
             let ([from, to], (word, why)) = ([from, to].map(|it| moment::text(it.start_ms())), cause.words());
-            eprintln!("warning: rows from {from} to {to} may be missing: {why}. See {}", path.display());
+            if !goes_on {
+                eprintln!(
+                    "warning: rows from {from} on may be missing: {why}. {} says which",
+                    path.display()
+                );
+            }
             text +=
                 &format!("{from},{to},{word},{}\n", Vec::from_iter(ids.iter().map(u16::to_string)).join(" "));
         }

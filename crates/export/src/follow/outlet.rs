@@ -18,10 +18,11 @@ use nordlicht_api::moment;
 use nordlicht_core::lock;
 use nordlicht_runtime::RealDisk;
 use nordlicht_runtime::files::OWNER_ONLY;
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::cursor::{self, Cursor};
-use super::gaps::{self, Gaps};
+use super::gaps::{self, Cause, Gaps};
 use super::lines::Lines;
 use crate::parquet::Layout;
 use crate::signals::Fatal;
@@ -66,6 +67,7 @@ pub struct Outlet {
     cursor_folder: PathBuf,
     cursor: Cursor,
     _lock: RealDisk,
+    last_gap: Option<(Cause, Window)>,
     due: Instant,
     is_stopping: Arc<AtomicBool>,
 }
@@ -85,7 +87,15 @@ impl Outlet {
         let cursor = Cursor::load(&cursor_folder)?.unwrap_or_else(|| new.clone());
         cursor.require_like(&new, folder)?;
         let (due, is_stopping) = (Instant::now(), Arc::default());
-        let outlet = Self { folder: folder.to_owned(), cursor_folder, cursor, _lock: lock, due, is_stopping };
+        let outlet = Self {
+            folder: folder.to_owned(),
+            cursor_folder,
+            cursor,
+            _lock: lock,
+            last_gap: None,
+            due,
+            is_stopping,
+        };
         let resumed = outlet.cursor.save(&outlet.cursor_folder).and_then(|()| outlet.publish());
         resumed.with_context(|| outlet.failure())?;
         Ok(outlet)
@@ -159,7 +169,7 @@ impl Outlet {
             }
         }
         let (gaps, path) = (std::mem::take(&mut *lock(&gaps)), self.folder.join(gaps::NAME));
-        gaps.report(next.first_window(), &path).with_context(|| self.failure())?;
+        gaps.report(next.first_window(), &path, &mut self.last_gap).with_context(|| self.failure())?;
         if next != self.cursor {
             next.save(&self.cursor_folder).with_context(|| self.failure())?;
             self.cursor = next;

@@ -1,9 +1,7 @@
 use ::parquet::file::reader::SerializedFileReader;
 use ::parquet::record::RowAccessor;
-use nordlicht_wire::Window;
 
 use super::*;
-use crate::follow::gaps::Cause;
 use crate::table::Getter;
 
 const TABLE: Table<i64> = &[("number", Getter::Long(|number| *number))];

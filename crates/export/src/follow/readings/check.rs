@@ -119,7 +119,7 @@ fn published(
                 let [first, last] = [gap.from, gap.to.max(gap.from)].map(|ms| Span::of(Window::of_ms(ms)));
                 for (&(span, feeder), expected) in all.range_mut((first, 0)..=(last, FeederId::MAX)) {
                     if look.region_of(feeder) == Some(gap.region) && feeders.binary_search(&feeder).is_ok() {
-                        expected.add_gap(span, gap);
+                        expected.add_gap(span, gap, look.region_has_lost(gap.region, &span.windows()));
                     }
                 }
             }
@@ -202,14 +202,14 @@ fn judge(expected: &Expected, blocks: Vec<Block>, holders: Holders) -> (Vec<Bloc
     let Holders { is_settled, has_lost, were_all_read, have_two_copies } = holders;
     let evidence = expected.evidence();
     let is_all_that_is_left =
-        has_lost || were_all_read && matches!(evidence, Evidence::Deleted | Evidence::Undone);
+        has_lost || were_all_read && matches!(evidence, Evidence::Uncounted | Evidence::Undone);
     let takes_all = is_settled && (is_all_that_is_left || have_two_copies || evidence == Evidence::Final);
     let blocks = if takes_all { blocks } else { expected.counted(blocks) };
     let verdict = match evidence {
         _ if !is_settled => Verdict::Open,
         _ if has_lost => Verdict::Gap(Cause::Lost),
         Evidence::Undone if were_all_read => Verdict::Gap(Cause::Undone),
-        Evidence::Deleted if were_all_read && expected.is_covered_by(&blocks) => Verdict::Whole,
+        Evidence::Uncounted if were_all_read && expected.is_covered_by(&blocks) => Verdict::Whole,
         Evidence::Final | Evidence::Whole if expected.is_covered_by(&blocks) => Verdict::Whole,
         _ => Verdict::Open,
     };

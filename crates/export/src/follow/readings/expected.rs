@@ -17,8 +17,8 @@ pub enum Evidence {
     Final,
     /// The window has every reading that was acked before it was asked for.
     Whole,
-    /// Retention has deleted the window.
-    Deleted,
+    /// There will never be a window, so only the catalogue can say who has the readings.
+    Uncounted,
     /// A restore has undone that time. The doubt may never end.
     Undone,
     Stale(Option<StaleCause>),
@@ -53,11 +53,12 @@ impl Expected {
         self.has_late |= window.late;
     }
 
-    pub fn add_gap(&mut self, span: Span, gap: &Gap) {
+    /// If its region `has_lost` readings of the span, an aggregator that has missed that time never counts it.
+    pub fn add_gap(&mut self, span: Span, gap: &Gap, has_lost: bool) {
         let evidence = match gap.cause {
             GapCause::Off => Evidence::Final,
-            GapCause::Deleted => Evidence::Deleted,
-            GapCause::Unknown => Evidence::Unknown,
+            GapCause::Unknown if !has_lost => Evidence::Unknown,
+            GapCause::Unknown | GapCause::Deleted => Evidence::Uncounted,
         };
         let within = span.windows();
         for window in Window::of_ms(gap.from).max(within.start).0..Window::of_ms(gap.to).min(within.end).0 {

@@ -123,7 +123,7 @@ impl Reading<'_> {
 
     fn of_region(&self, (id, ids): (RegionId, &[u16]), region: &mut Region, news: &mut News) -> Result<()> {
         let Self { cluster: Cluster { client, scope, .. }, look, first, wants_finals } = *self;
-        let has_lost = |windows: &Range<Window>| look.has_lost(|it| look.region_of(it) == Some(id), windows);
+        let has_lost = |windows: &Range<Window>| look.region_has_lost(id, windows);
         for range in region.unread((MOST_ROWS / look.members.len()) as u64) {
             let named = if ids.len() > MOST_IDS { &[][..] } else { ids };
             let pages = client.window_pages(*scope, named, range.clone(), Step::Window);

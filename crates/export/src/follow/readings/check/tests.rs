@@ -53,8 +53,15 @@ fn a_span_is_whole_only_on_evidence_and_a_gap_only_on_the_clusters_word() {
     assert_eq!(judged(&lost, Holders { has_lost: true, ..SETTLED }), (3, Verdict::Gap(Cause::Lost)));
 
     let (mut deleted, away) = (Expected::default(), Holders { were_all_read: false, ..SETTLED });
-    deleted.add_gap(Span(0), &Gap { region: 0, from: 0, to: 60_000, cause: GapCause::Deleted });
+    deleted.add_gap(Span(0), &Gap { region: 0, from: 0, to: 60_000, cause: GapCause::Deleted }, false);
     assert_eq!([SETTLED, away].map(|it| judged(&deleted, it)), [(3, Verdict::Whole), (0, Verdict::Open)]);
+
+    let unknown = [false, true].map(|has_region_lost| {
+        let (mut unknown, cause) = (Expected::default(), GapCause::Unknown);
+        unknown.add_gap(Span(0), &Gap { region: 0, from: 0, to: 60_000, cause }, has_region_lost);
+        judged(&unknown, SETTLED)
+    });
+    assert_eq!(unknown, [(0, Verdict::Open), (3, Verdict::Whole)]);
 
     let undone = published([1, 1], Some(StaleCause::Restore));
     assert_eq!(
