@@ -65,6 +65,14 @@ impl Options {
             (false, None) => (Destination::Files, self.out),
             _ => bail!("--cursor is for --out -. A folder of files has its own cursor"),
         };
+        let is_file = folder
+            .extension()
+            .is_some_and(|it| ["csv", "parquet", "json", "jsonl"].iter().any(|end| it == *end));
+        ensure!(
+            !is_file && !folder.to_string_lossy().contains("://"),
+            "a follower writes to a folder on this machine, and {} doesn't look like one",
+            folder.display()
+        );
         let table = match (self.what, scope) {
             (What::Readings, _) => "readings",
             (What::Windows, Scope::Feeders) => "feeders' windows",

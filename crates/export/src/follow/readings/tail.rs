@@ -1,6 +1,6 @@
 //! Asks the gateways what [`Sightings`] wants to know, and puts the blocks that it chooses into the spool.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::Instant;
@@ -14,7 +14,7 @@ use nordlicht_wire::FeederId;
 use super::sightings::{BlockId, LIST_EVERY, Request, Sightings};
 use super::spool::Spool;
 use crate::follow::choice::Member;
-use crate::follow::cluster::{Cluster, MOST_IDS, may_pass};
+use crate::follow::cluster::{Cluster, MOST_IDS, Wait, may_pass};
 
 /// Spans and feeders for the mender, and where it tells which blocks it has spooled.
 pub type Suspects = (BTreeSet<(Span, FeederId)>, Sender<Event>);
@@ -50,7 +50,7 @@ fn run_until_feeders_change(
     sightings.on_look(Instant::now(), &[], first);
     let spooled = spool.counted().list(&[], first..Span(u64::MAX), 0, usize::MAX)?;
     sightings.on_spooled(spooled.blocks.into_iter().map(|it| (Span(it.span), it.fingerprint)));
-    let mut look_due = Instant::now();
+    let (mut look_due, mut waits) = (Instant::now(), BTreeMap::new());
     loop {
         if Instant::now() >= look_due {
             let look = cluster.look()?;
@@ -77,18 +77,31 @@ fn run_until_feeders_change(
         for event in event.into_iter().chain(events.try_iter()) {
             match event {
                 Event::Mended(blocks) => sightings.on_spooled(blocks),
-                Event::Answer(gateway, request, answer) => match (answer, Instant::now()) {
-                    (Ok(Answer::Listed(page)), now) => sightings.on_listed(now, gateway, &request, page),
-                    (Ok(Answer::Picked(blocks)), now) => {
-                        picked.extend(sightings.on_picked(now, gateway, &request, blocks))
+                Event::Answer(gateway, request, answer) => {
+                    match (tell(waits.entry(gateway).or_default(), answer), Instant::now()) {
+                        (Ok(Answer::Listed(page)), now) => sightings.on_listed(now, gateway, &request, page),
+                        (Ok(Answer::Picked(blocks)), now) => {
+                            picked.extend(sightings.on_picked(now, gateway, &request, blocks))
+                        }
+                        (Err(error), now) if may_pass(&error) => sightings.on_failed(now, gateway, &request),
+                        (Err(error), _) => return Err(error),
                     }
-                    (Err(error), now) if may_pass(&error) => sightings.on_failed(now, gateway, &request),
-                    (Err(error), _) => return Err(error),
-                },
+                }
             }
         }
         spool.add(&picked)?;
     }
+}
+
+/// Says so if a gateway runs and keeps failing, as one of an older release does.
+fn tell(wait: &mut Wait, answer: Result<Answer>) -> Result<Answer> {
+    match &answer {
+        Ok(_) => wait.is_over(),
+        Err(error) => {
+            wait.goes_on(|| format!("a log can't be followed, so its readings may come late: {error:#}"))
+        }
+    }
+    answer
 }
 
 fn ask(

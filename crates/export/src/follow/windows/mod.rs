@@ -21,7 +21,7 @@ use super::gaps::Gaps;
 use super::outlet::{Group, Outlet};
 use crate::table::{self, FEEDER_WINDOWS, REGION_WINDOWS};
 
-/// What one delivery reads, of all regions together: about 70 MB.
+/// What one delivery reads of revised windows, and again of old ones, of all regions together: about 70 MB each.
 const MOST_ROWS: usize = 200_000;
 /// Regions that are read at the same time. Each request for recent windows waits a moment for the gateways.
 const REGIONS_AT_ONCE: usize = 16;

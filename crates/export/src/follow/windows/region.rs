@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_api::reply::{Aggregate, GapCause, StaleCause, WindowPage};
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::ranges::{contains, merged, without};
 use nordlicht_store::Span;
 use nordlicht_wire::{RegionId, Window};
@@ -17,7 +18,7 @@ use crate::table;
 const ALL_WINDOWS: u64 = (1 << Span::WINDOWS) - 1;
 /// The newest windows are read first, and in one request, since each may have been revised.
 const RECENT_WINDOWS: u64 = 100;
-const OLDER_RANGES_AT_ONCE: usize = 4;
+const RANGES_AT_ONCE: usize = 4;
 
 type Times = Vec<(Window, Window)>;
 /// For each window of a span, the [`mark`] of its last row, or 0.
@@ -37,6 +38,8 @@ pub struct Region {
     pub changed: BTreeSet<(Span, u16)>,
     pub has_closed: bool,
     unread: Times,
+    /// Where the last turn of reading revised windows has ended.
+    swept: Window,
     /// The windows that have been current.
     reached: Range<Window>,
 }
@@ -57,6 +60,25 @@ fn mark(window: &Aggregate) -> u32 {
 
 fn place(window: Window) -> usize {
     (window.0 % Span::WINDOWS) as usize
+}
+
+/// So many windows, in few ranges. A request costs more than the windows between two that are close.
+fn first_windows(ranges: impl Iterator<Item = Range<Window>>, mut most: u64) -> Vec<Range<Window>> {
+    let mut chosen = Vec::<Range<Window>>::new();
+    for mut range in ranges {
+        let is_close =
+            |last: &mut Range<Window>| (last.end..last.end.plus(Span::WINDOWS)).contains(&range.start);
+        if let Some(last) = chosen.pop_if(is_close) {
+            (range.start, most) = (last.start, most + last.end.0 - last.start.0);
+        }
+        if most == 0 || chosen.len() == RANGES_AT_ONCE {
+            break;
+        }
+        range.end = range.end.min(range.start.plus(most));
+        most -= range.end.0 - range.start.0;
+        chosen.push(range);
+    }
+    chosen
 }
 
 impl Region {
@@ -81,18 +103,25 @@ impl Region {
         !self.unread.is_empty()
     }
 
-    /// What to read next: the recent windows, and then about so many of the oldest.
-    pub fn unread(&self, mut most: u64) -> Vec<Range<Window>> {
-        let recent = self.reached.end.minus(RECENT_WINDOWS);
-        let newest = self.unread.iter().find(|(_, to)| *to > recent).zip(self.unread.last());
-        let mut ranges = Vec::from_iter(newest.map(|(first, last)| first.0.max(recent)..last.1));
-        most = most.max(Span::WINDOWS);
-        for &(from, to) in self.unread.iter().filter(|(from, _)| *from < recent).take(OLDER_RANGES_AT_ONCE) {
-            let to = to.min(recent).min(from.plus(most));
-            ranges.extend(Some(from..to).filter(|range| !range.is_empty()));
-            most -= to.0 - from.0;
-        }
-        ranges
+    /// What to read next: the recent windows, and about so many each of those that backlogs revise, and of older ones.
+    pub fn unread(&mut self, most: u64) -> Vec<Range<Window>> {
+        let (recent, most) = (self.reached.end.minus(RECENT_WINDOWS), most.max(Span::WINDOWS));
+        let horizon = settled_before(self.reached.end).min(recent);
+        let newest = self.within(recent..Window::NEVER).reduce(|all, one| all.start..one.end);
+        // Backlogs may revise the same windows again and again, so these take turns.
+        let turn = self.swept.clamp(horizon, recent);
+        let revised = first_windows(self.within(turn..recent).chain(self.within(horizon..turn)), most);
+        self.swept = revised.last().map_or(turn, |range| range.end);
+        newest
+            .into_iter()
+            .chain(revised)
+            .chain(first_windows(self.within(Window(0)..horizon), most))
+            .collect()
+    }
+
+    fn within(&self, range: Range<Window>) -> impl Iterator<Item = Range<Window>> {
+        let clipped = self.unread.iter().map(move |(from, to)| range.start.max(*from)..range.end.min(*to));
+        clipped.filter(|range| !range.is_empty())
     }
 
     pub fn on_read(&mut self, range: Range<Window>) {

@@ -109,3 +109,17 @@ fn a_journal_is_written_anew_as_it_grows_and_refused_if_it_is_damaged() {
     std::fs::write(path, bytes).unwrap();
     assert!(Journal::open(folder.path(), &cursor).err().unwrap().to_string().contains("damaged"));
 }
+
+#[test]
+fn windows_that_are_revised_again_and_again_keep_no_others_from_being_read() {
+    let (mut region, mut read) = (Region::default(), Times::new());
+    region.reach(Window(0)..Window(1_000_000));
+    for _ in 0..7 {
+        region.doubt(Window(997_000)..Window(1_000_000));
+        for range in region.unread(500) {
+            read.push((range.start, range.end));
+            region.on_read(range);
+        }
+    }
+    assert_eq!(merged(read), [(Window(0), Window(3500)), (Window(996_800), Window(1_000_000))]);
+}
