@@ -78,6 +78,11 @@ impl Cursor {
         self.whole_until = self.whole_until.max(span.windows().start.start_ms());
     }
 
+    /// The folder of the last file.
+    pub fn last_hour(&self) -> &str {
+        self.last_file.split('/').next().unwrap_or_default()
+    }
+
     pub fn has_closed_any(&self) -> bool {
         self.whole_until > self.from
     }
@@ -97,7 +102,7 @@ impl Cursor {
         cursor.filter(|it| it.format == FORMAT && *it == it.sealed()).map(Some).with_context(|| {
             format!(
                 "{} is damaged, edited, or no cursor of this release. Start anew in another folder, with a --from \
-                 that lies 11 minutes before the last delivery",
+                 that lies 11 minutes before the last delivery. Later rows that you have will then come again",
                 path.display()
             )
         })
@@ -130,7 +135,8 @@ impl Cursor {
     pub fn advice(&self) -> String {
         let from = moment::text(self.whole_until);
         format!(
-            "All that is older than {from} was delivered, so start anew in another folder with --from {from}"
+            "All that is older than {from} was delivered, so start anew in another folder with --from {from}. \
+             Later rows that you have will then come again"
         )
     }
 }

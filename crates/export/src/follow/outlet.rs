@@ -86,6 +86,7 @@ impl Outlet {
         let lock = RealDisk::open(&cursor_folder)?;
         let cursor = Cursor::load(&cursor_folder)?.unwrap_or_else(|| new.clone());
         cursor.require_like(&new, folder)?;
+        require_no_later_file(folder, &cursor)?;
         let (due, is_stopping) = (Instant::now(), Arc::default());
         let outlet = Self {
             folder: folder.to_owned(),
@@ -163,7 +164,7 @@ impl Outlet {
                     next.files += 1;
                     // The names sort in the order of delivery, even if another aggregator's time is a little behind.
                     let hour = &moment::text(now_ms)[.."2027-01-04T18".len()];
-                    let hour = hour.max(next.last_file.split('/').next().unwrap_or_default());
+                    let hour = hour.max(next.last_hour());
                     next.last_file = format!("{hour}/{:010}.parquet", next.files);
                 }
             }
@@ -236,6 +237,25 @@ fn require_empty(folder: &Path, cursor_folder: &Path) -> Result<()> {
                 path.display()
             );
         }
+    }
+    Ok(())
+}
+
+/// A cursor from a backup would deliver the rows of later files again, and under their names.
+fn require_no_later_file(folder: &Path, cursor: &Cursor) -> Result<()> {
+    let name_of = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    let hours = fs::read_dir(folder)?.flatten().filter(|hour| *name_of(hour) >= *cursor.last_hour());
+    for file in hours.filter_map(|hour| fs::read_dir(hour.path()).ok()).flatten().flatten() {
+        let name = name_of(&file);
+        let number = name.strip_suffix(".parquet").filter(|it| it.len() == 10).and_then(|it| it.parse().ok());
+        ensure!(
+            number <= Some(cursor.files),
+            "the cursor in {} is older than {}. Put the newest cursor back, or take away all files after number {} \
+             to have their rows again",
+            folder.display(),
+            file.path().display(),
+            cursor.files
+        );
     }
     Ok(())
 }

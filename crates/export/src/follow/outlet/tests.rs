@@ -67,7 +67,7 @@ fn the_files_have_just_the_rows_that_the_cursor_counts_whichever_step_fails() {
 }
 
 #[test]
-fn a_cursor_that_is_in_use_or_foreign_or_edited_or_gone_is_refused() {
+fn a_cursor_that_is_in_use_or_foreign_or_old_or_edited_or_gone_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let refusal =
         |new| format!("{:#}", Outlet::open(folder.path(), new, || Ok(())).err().expect("it was opened"));
@@ -82,11 +82,15 @@ fn a_cursor_that_is_in_use_or_foreign_or_edited_or_gone_is_refused() {
     );
 
     let path = folder.path().join(".cursor/cursor.json");
+    let older = fs::read(&path).unwrap();
+    deliver(&mut open(folder.path()).unwrap(), &[2], Gaps::default()).unwrap();
+    fs::write(&path, older).unwrap();
+    assert!(refusal(new(1, "readings")).contains("is older than"));
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("1001", "1002")).unwrap();
     assert!(refusal(new(1, "readings")).contains("edited"));
     fs::remove_dir_all(folder.path().join(".cursor")).unwrap();
     assert!(refusal(new(1, "readings")).contains("has no cursor, and is not empty"));
-    assert_eq!(rows(folder.path()), [1]);
+    assert_eq!(rows(folder.path()), [1, 2]);
 }
 
 #[test]
