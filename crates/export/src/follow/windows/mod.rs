@@ -25,14 +25,15 @@ use crate::table::{self, FEEDER_WINDOWS, REGION_WINDOWS};
 const MOST_ROWS: usize = 200_000;
 /// Regions that are read at the same time. Each request for recent windows waits a moment for the gateways.
 const REGIONS_AT_ONCE: usize = 16;
-/// No event tells that a window has become final.
+/// For what no event tells of: the end of a doubt, and any change beyond the horizon.
+const LOOK_AT_UNSURE_EVERY: Duration = Duration::from_secs(2);
 const LOOK_FOR_FINAL_EVERY: Duration = Duration::from_secs(10);
 
 pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
     let (mut journal, mut regions) = Journal::open(outlet.cursor_folder(), outlet.cursor())?;
     let table = if cluster.scope == Scope::Regions { &REGION_WINDOWS } else { &FEEDER_WINDOWS };
     let (mut hints, mut wait) = (Hints::new(cluster.client.clone()), Wait::default());
-    let (mut finals_due, mut has_more, mut members) = (Instant::now(), false, 0);
+    let ([mut unsure_due, mut finals_due], mut has_more, mut members) = ([Instant::now(); 2], false, 0);
     outlet.stop_on_signals()?;
     while outlet.next_turn(has_more) {
         let (look, mut next) = (cluster.look()?, outlet.cursor().clone());
@@ -47,8 +48,12 @@ pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
         if std::mem::replace(&mut members, look.members.len()) != members {
             revised.push((None, look.settled().windows().start..current));
         }
+        let wants_unsure = is_due(&mut unsure_due, LOOK_AT_UNSURE_EVERY);
         for &id in ids.keys() {
             let region = regions.entry(id).or_default();
+            if wants_unsure {
+                region.doubt_unsure(look.settled());
+            }
             region.reach(start.windows().start..current);
             revised
                 .iter()
@@ -56,8 +61,7 @@ pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
                 .for_each(|it| region.doubt(it.1.clone()));
         }
 
-        let wants_finals = Instant::now() >= finals_due;
-        finals_due = if wants_finals { Instant::now() + LOOK_FOR_FINAL_EVERY } else { finals_due };
+        let wants_finals = is_due(&mut finals_due, LOOK_FOR_FINAL_EVERY);
         let reading = Reading { cluster, look: &look, first: next.first_window(), wants_finals };
         let (news, failure) = reading.of_all(&mut regions, &ids)?;
         has_more =
@@ -82,6 +86,12 @@ pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
         outlet.deliver((table, &parts), rows_of, (next, gaps), look.stock.time)?;
     }
     Ok(())
+}
+
+fn is_due(due: &mut Instant, every: Duration) -> bool {
+    let is_due = Instant::now() >= *due;
+    *due += if is_due { every.max(due.elapsed()) } else { Duration::ZERO };
+    is_due
 }
 
 struct Reading<'a> {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use nordlicht_api::reply::{Aggregate, GapCause, StaleCause, WindowPage};
+use nordlicht_api::reply::{Aggregate, GapCause, StaleCause, Step, WindowPage};
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::ranges::{contains, merged, without};
 use nordlicht_store::Span;
@@ -40,6 +40,8 @@ pub struct Region {
     unread: Times,
     /// Where the last turn of reading revised windows has ended.
     swept: Window,
+    /// The revision and the cause of doubt that each open minute beyond the horizon had at the last look.
+    minutes: BTreeMap<Window, (u64, Option<StaleCause>)>,
     /// The windows that have been current.
     reached: Range<Window>,
 }
@@ -50,6 +52,14 @@ pub struct Open {
     pub marks: FxHashMap<u16, Marks>,
     /// A bit for each window that needs no further row. After a start they are found again.
     done: u64,
+    /// The same for those that were stale or unknown when they were last read.
+    unsure: u64,
+}
+
+impl Open {
+    fn set_unsure(&mut self, window: Window, is_unsure: bool) {
+        self.unsure = self.unsure & !(1 << place(window)) | u64::from(is_unsure) << place(window);
+    }
 }
 
 /// A window gets a new row when this rises.
@@ -96,6 +106,14 @@ impl Region {
             let closed =
                 Times::from_iter(self.closed.iter().map(|it| (it.0.windows().start, it.1.windows().start)));
             self.unread = without(&merged(self.unread.iter().copied().chain([(from, to)])), &closed);
+        }
+    }
+
+    /// A stream tells of the end of a doubt only if it has carried that window as stale, so these are read again unasked.
+    pub fn doubt_unsure(&mut self, settled: Span) {
+        let unsure = self.open.range(settled..).filter(|(_, open)| open.unsure != 0);
+        for (from, to) in merged(unsure.map(|(span, _)| (span.windows().start, span.windows().end))) {
+            self.doubt(from..to);
         }
     }
 
@@ -150,6 +168,7 @@ impl Region {
                 continue;
             }
             let open = self.open.entry(span).or_default();
+            open.set_unsure(window, rows.iter().any(|row| row.stale));
             for row in rows.iter().filter(|_| window >= first) {
                 let delivered = &mut open.marks.entry(row.id).or_insert([0; _])[place(window)];
                 if mark(row) > *delivered {
@@ -170,8 +189,12 @@ impl Region {
         for gap in page.gaps.iter().filter(|gap| gap.region == region) {
             for window in (Window::of_ms(gap.from).0..Window::of_ms(gap.to).0).map(Window) {
                 let span = Span::of(window);
+                if self.is_closed(span) {
+                    continue;
+                }
+                self.open.entry(span).or_default().set_unsure(window, gap.cause == GapCause::Unknown);
                 let cause = match gap.cause {
-                    _ if span >= settled || self.is_closed(span) => continue,
+                    _ if span >= settled => continue,
                     GapCause::Off => None,
                     GapCause::Deleted => Some(Cause::Expired),
                     GapCause::Unknown if has_lost(&span.windows()) => Some(Cause::Lost),
@@ -207,13 +230,23 @@ impl Region {
         without(&merged(spans), &self.unread).into_iter().map(|(from, to)| from..to).collect()
     }
 
-    /// Takes the region's minutes of a time that awaits being final. They are a three-hundredth of its windows.
+    /// Takes the region's minutes of a time that awaits being final, of which no stream tells. Those that have changed are
+    /// read again.
     pub fn on_minutes(&mut self, page: &WindowPage, has_lost: impl Fn(&Range<Window>) -> bool) {
-        let minutes = page.windows.iter().map(|it| (it.window_start, it.window_end, it.is_final));
+        let first_open = self.open.first_key_value().map_or(Window::NEVER, |(span, _)| span.windows().start);
+        self.minutes = self.minutes.split_off(&first_open.minus(Step::Minute.windows()));
+        let minutes = Vec::from_iter(page.windows.iter().map(|it| {
+            let state = (it.revision, it.stale_cause);
+            (
+                it.window_start,
+                it.window_end,
+                self.minutes.insert(it.window(), state) != Some(state) || it.is_final,
+            )
+        }));
         let gaps = page.gaps.iter().map(|it| (it.from, it.to, it.cause != GapCause::Unknown));
-        for (from, to, is_done) in minutes.chain(gaps) {
+        for (from, to, has_news) in minutes.into_iter().chain(gaps) {
             let windows = Window::of_ms(from)..Window::of_ms(to);
-            if is_done || has_lost(&windows) {
+            if has_news || has_lost(&windows) {
                 self.doubt(windows);
             }
         }

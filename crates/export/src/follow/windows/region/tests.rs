@@ -123,3 +123,32 @@ fn windows_that_are_revised_again_and_again_keep_no_others_from_being_read() {
     }
     assert_eq!(merged(read), [(Window(0), Window(3500)), (Window(996_800), Window(1_000_000))]);
 }
+
+#[test]
+fn the_end_of_a_doubt_is_delivered_without_an_event_within_the_horizon_and_beyond() {
+    for settled in [Span(0), Span(6)] {
+        let stale = |window| Aggregate {
+            stale: true,
+            stale_cause: Some(StaleCause::Unconfirmed),
+            ..aggregate(3, window)
+        };
+        let (mut region, mut all) = (Region::default(), Vec::from_iter((0..300).map(stale)));
+        region.reach(Window(0)..Window(300));
+        let mut round = |all: &[Aggregate]| {
+            let (mut news, minute) = (News::default(), Aggregate { window_end: 60_000, ..all[0] });
+            region.doubt_unsure(settled);
+            for range in region.awaiting_final(settled) {
+                region.on_minutes(&page(&[minute], &range), |_| false);
+            }
+            let ranges = region.unread(1000);
+            for range in ranges.clone() {
+                region.on_page((0, &IDS), page(all, &range), (Window(0), settled), |_| false, &mut news);
+                region.on_read(range);
+            }
+            (news.rows.len(), !ranges.is_empty())
+        };
+        assert_eq!([round(&all), round(&all)], [(300, true), (0, true)]);
+        all.iter_mut().for_each(|window| (window.stale, window.stale_cause) = (false, None));
+        assert_eq!([round(&all), round(&all)], [(300, true), (0, false)], "{settled:?}");
+    }
+}
