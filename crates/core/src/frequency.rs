@@ -9,6 +9,7 @@
 
 use nordlicht_wire::Values;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// Meters that are no further apart agree.
 pub const AGREE_MHZ: u16 = 100;
@@ -169,19 +170,19 @@ fn count_up_to(mhz: &[u16], bound: u16) -> u32 {
 }
 
 /// Rising frequencies, each with the number of readings up to it.
-struct Groups(Vec<(u16, u64)>);
+struct Groups(SmallVec<[(u16, u64); 16]>);
 
 impl Groups {
     fn of(parts: impl IntoIterator<Item = Spread>) -> Self {
         let all = parts.into_iter().flat_map(Spread::places).map(|(mhz, count)| (mhz, u64::from(count)));
         // A region's feeders agree on a few values, so equal ones are added up before they are sorted.
-        let (mut groups, mut places) = (Vec::<(u16, u64)>::with_capacity(32), [0_usize; 64]);
+        let (mut groups, mut places) = (SmallVec::<[(u16, u64); 16]>::new(), [0_u16; 64]);
         all.filter(|(_, count)| *count > 0).for_each(|(mhz, count)| {
             let place = &mut places[usize::from(mhz % 64)];
-            match groups.get_mut(*place).filter(|group| group.0 == mhz) {
+            match groups.get_mut(usize::from(*place)).filter(|group| group.0 == mhz) {
                 Some(group) => group.1 += count,
                 None => {
-                    *place = groups.len();
+                    *place = groups.len() as u16;
                     groups.push((mhz, count));
                 }
             }

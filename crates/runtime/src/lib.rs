@@ -40,7 +40,7 @@ pub use files::owner_file;
 pub use folder::folder_id;
 pub use link::{MAX_MESSAGE_BYTES, ask_coordinator, show_token, show_token_to};
 pub use logging::{finish_logging, start_logging};
-pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
+pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes, preload};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
 pub use scheduler::take_short_slices;

@@ -38,6 +38,36 @@ pub fn prefetch_bytes<T>(value: &T, bytes: std::ops::Range<usize>) {
     }
 }
 
+/// Loads every cache line that `value` touches. A processor may drop a hint, but not a load.
+///
+/// Call it in a short loop that does nothing else, so that many lines are on their way at once. Each then takes about 6 ns,
+/// where one that is missed in the middle of other work takes 200. See `journal/loads-before-work.md`.
+#[inline(always)]
+pub fn preload<T: ?Sized>(value: &T) {
+    let (start, len) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
+    let next_line = CACHE_LINE - start.addr() % CACHE_LINE;
+    // A value that is no larger than its alignment lies in one line.
+    let end = if len <= align_of_val(value).min(CACHE_LINE) { 0 } else { len };
+    let load = |offset| {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: the byte lies within the value, and is not used.
+        unsafe {
+            std::arch::asm!(
+                "movzx {:e}, byte ptr [{}]",
+                lateout(reg) _,
+                in(reg) start.add(offset),
+                options(nostack, readonly, preserves_flags)
+            );
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        prefetch_line(start.wrapping_add(offset));
+    };
+    if len > 0 {
+        load(0);
+    }
+    (next_line..end).step_by(CACHE_LINE).for_each(load);
+}
+
 /// It asks for the second level of the cache. An EPYC ignores hints for the first while about 16 lines are on their way
 /// there. See `journal/dropped-prefetches.md`.
 #[inline(always)]

@@ -7,6 +7,7 @@ pub mod census;
 pub mod control;
 pub mod copy;
 pub mod digest;
+pub mod encoding;
 pub mod history;
 pub mod lease;
 pub mod member;

@@ -32,18 +32,18 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
     }
 
     fn ending_in(items: impl IntoIterator<Item = T>, end: &[u8]) -> Vec<Self> {
-        let (mut lists, mut bytes, mut used, room) = (Vec::new(), [0; 2 * ROOM], 0, ROOM - end.len());
+        let (mut lists, mut bytes, room) = (Vec::new(), Vec::with_capacity(2 * ROOM), ROOM - end.len());
         let list = |bytes: &[u8]| Self([bytes, end].concat().into(), PhantomData);
         for item in items {
-            let len = postcard::to_slice(&item, &mut bytes[used..][..room]).expect("an item fits").len();
-            if used + len > room {
+            let used = bytes.len();
+            super::encoding::append(&item, &mut bytes);
+            assert!(bytes.len() - used <= room, "an item fits");
+            if bytes.len() > room {
                 lists.push(list(&bytes[..used]));
-                bytes.copy_within(used..used + len, 0);
-                used = 0;
+                bytes.drain(..used);
             }
-            used += len;
         }
-        lists.extend((used > 0).then(|| list(&bytes[..used])));
+        lists.extend((!bytes.is_empty()).then(|| list(&bytes)));
         lists
     }
 

@@ -31,7 +31,6 @@ pub const BACKLOG_LASTS: Duration = Duration::from_secs(5);
 struct Unsaved {
     block: Block,
     commit: Ticket,
-    is_to_unite: bool,
 }
 
 pub struct Log {
@@ -48,7 +47,9 @@ pub struct Log {
     is_open: bool,
     /// Commits in progress, each with when it began to wait for the disk.
     pending: VecDeque<(Ticket, Mono)>,
-    unsaved: BTreeMap<FeederId, VecDeque<Unsaved>>,
+    /// In the order of their commits. Only those to unite are looked up often.
+    appended: VecDeque<Unsaved>,
+    to_unite: BTreeMap<FeederId, VecDeque<Unsaved>>,
     /// Of those that are appended, and of those that are united.
     unsaved_bytes: [usize; 2],
     uniting_since: Option<Mono>,
@@ -70,7 +71,8 @@ impl Log {
             next: Ticket(1),
             is_open: false,
             pending: VecDeque::new(),
-            unsaved: BTreeMap::new(),
+            appended: VecDeque::new(),
+            to_unite: BTreeMap::new(),
             unsaved_bytes: [0; 2],
             uniting_since: None,
             united_for: Duration::ZERO,
@@ -112,28 +114,30 @@ impl Log {
     /// The log has none of the block's readings.
     pub fn append(&mut self, block: Block) {
         self.writes.push(Write::Append(block.clone()));
-        self.add(Unsaved { block, commit: self.next, is_to_unite: false });
+        self.note(&block, false);
+        self.appended.push_back(Unsaved { block, commit: self.next });
     }
 
     /// The log may have some.
     pub fn unite(&mut self, block: Block) {
         self.writes.push(Write::Unite(block.clone()));
-        self.add(Unsaved { block, commit: self.next, is_to_unite: true });
+        self.note(&block, true);
+        self.to_unite.entry(block.feeder()).or_default().push_back(Unsaved { block, commit: self.next });
     }
 
-    fn add(&mut self, new: Unsaved) {
-        (self.is_open, self.oldest[0]) = (true, self.oldest[0].min(new.block.windows().start));
-        self.unsaved_bytes[usize::from(new.is_to_unite)] += new.block.bytes().len();
-        self.unsaved.entry(new.block.feeder()).or_default().push_back(new);
+    fn note(&mut self, block: &Block, is_to_unite: bool) {
+        (self.is_open, self.oldest[0]) = (true, self.oldest[0].min(block.windows().start));
+        self.unsaved_bytes[usize::from(is_to_unite)] += block.bytes().len();
     }
 
     pub fn unsaved(&self, feeder: FeederId) -> impl Iterator<Item = &Block> {
-        self.unsaved.get(&feeder).into_iter().flatten().map(|it| &it.block)
+        let appended = self.appended.iter().filter(move |it| it.block.feeder() == feeder);
+        appended.chain(self.to_unite.get(&feeder).into_iter().flatten()).map(|it| &it.block)
     }
 
     /// The windows in which uniting may yet find readings that the feeder's ledger lacks.
     pub fn uniting(&self, feeder: FeederId) -> Range<Window> {
-        let blocks = self.unsaved.get(&feeder).into_iter().flatten().filter(|it| it.is_to_unite);
+        let blocks = self.to_unite.get(&feeder).into_iter().flatten();
         blocks.map(|it| it.block.windows()).reduce(|a, b| hull(&a, &b)).unwrap_or_default()
     }
 
@@ -176,12 +180,14 @@ impl Log {
             "what was on disk is gone from the log"
         );
         self.state = state;
-        self.unsaved.retain(|_, blocks| {
+        let forget_saved = |blocks: &mut VecDeque<Unsaved>, bytes: &mut usize| {
             while let Some(saved) = blocks.pop_front_if(|it| it.commit <= state.committed) {
-                self.unsaved_bytes[usize::from(saved.is_to_unite)] -= saved.block.bytes().len();
+                *bytes -= saved.block.bytes().len();
             }
             !blocks.is_empty()
-        });
+        };
+        forget_saved(&mut self.appended, &mut self.unsaved_bytes[0]);
+        self.to_unite.retain(|_, blocks| forget_saved(blocks, &mut self.unsaved_bytes[1]));
         while let Some((_, since)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= state.committed) {
             self.last_commit = (now, now.since(since).as_millis() as u32);
         }

@@ -73,7 +73,9 @@ impl Agreement {
 
     /// Adds the unsettled windows that batch `number` is to compare again. The copy has yet to answer `owed` marks in bulk.
     pub fn on_packed(&mut self, number: u64, floor: Window, owed: usize, windows: &mut Vec<Window>) -> Bulk {
-        self.unsettled = self.unsettled.split_off(&floor);
+        if self.unsettled.first().is_some_and(|oldest| *oldest < floor) {
+            self.unsettled = self.unsettled.split_off(&floor);
+        }
         let mut bulk = Bulk::None;
         if !self.unsettled.is_empty() && self.comparing.len() < MOST_COMPARING {
             self.comparing.push(number);

@@ -8,6 +8,7 @@ use nordlicht_core::message::member::CaughtUp;
 use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{Mono, Placement};
 use nordlicht_wire::{FeederId, Window};
+use smallvec::SmallVec;
 
 use super::Ledger;
 use crate::disk::Ticket;
@@ -71,7 +72,7 @@ pub struct Unshared {
     pub windows: BTreeSet<Window>,
     /// When each sender last committed here, and up to which window. This gateway's map may be too old to tell which
     /// of them is a former owner.
-    commits: BTreeMap<u16, (Mono, Window)>,
+    commits: SmallVec<[(u16, Mono, Window); 1]>,
 }
 
 impl Unshared {
@@ -81,8 +82,10 @@ impl Unshared {
     /// Returns whether `sender` is the newest owner that has been heard from.
     pub fn on_batch(&mut self, now: Mono, sender: u16, batch: &Batch) -> bool {
         if let Some(newest) = batch.marks.last() {
-            let known = self.commits.entry(sender).or_default();
-            *known = (now, newest.window.max(known.1));
+            match self.commits.binary_search_by_key(&sender, |it| it.0) {
+                Ok(index) => self.commits[index] = (sender, now, newest.window.max(self.commits[index].2)),
+                Err(index) => self.commits.insert(index, (sender, now, newest.window)),
+            }
         }
         self.owner = self.owner.max(Some((batch.epoch, sender)));
         self.owner.is_some_and(|(_, owner)| owner == sender)
@@ -109,8 +112,8 @@ impl Unshared {
         feeder: FeederId,
         is_uncompared: bool,
     ) -> impl Iterator<Item = Copied> {
-        self.commits.retain(|_, (at, _)| now.since(*at) < Self::NAMED_FOR || is_uncompared);
-        self.commits.iter().map(move |(&sender, &(_, newest))| Copied { feeder, sender, newest })
+        self.commits.retain(|(_, at, _)| now.since(*at) < Self::NAMED_FOR || is_uncompared);
+        self.commits.iter().map(move |&(sender, _, newest)| Copied { feeder, sender, newest })
     }
 }
 

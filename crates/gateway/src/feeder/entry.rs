@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use nordlicht_core::Totals;
 use nordlicht_core::totals::Planes;
+use nordlicht_runtime::preload;
 use nordlicht_store::{Plane, seats_of};
 use nordlicht_wire::{Interval, SeatId};
 
@@ -101,10 +102,17 @@ impl Entry {
         (self.words, self.width) = (words.into(), width as u32);
     }
 
-    /// Starts loading its first bits.
+    /// Loads its first bits.
     #[inline]
-    pub fn warm(&self) {
-        nordlicht_runtime::prefetch_all(&self.words[..self.words.len().min(32)]);
+    pub fn preload_bits(&self) {
+        preload(&self.words[..self.words.len().min(32)]);
+    }
+
+    #[inline]
+    pub(super) fn preload_sums(&self) {
+        if let Stored::Plain(sums) = &self.sums {
+            preload(&**sums);
+        }
     }
 
     /// The bits of each slot that has room.

@@ -3,17 +3,22 @@
 //! A clear bit shows that a reading is new. A set bit doesn't show that it is known, since a slot can have two. Only
 //! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
-use std::collections::BTreeMap;
-
 use nordlicht_core::message::copy::Mark;
-use nordlicht_runtime::{prefetch, prefetch_all};
-use nordlicht_store::{Block, Encoder, Gain, Row, Span};
+use nordlicht_runtime::{prefetch, prefetch_all, preload};
+use nordlicht_store::{Block, Encoder, Gain, Plane, Row, Span};
 use nordlicht_wire::{ReadingHead, SeatId, Stretch, Window};
+use smallvec::SmallVec;
 
 use super::entry::{Claims, Entry};
 
 /// The newest spans still change, so their sums are not packed.
 const PLAIN_SPANS: usize = 2;
+
+/// A commit that is on time has readings of the last so many windows.
+const COMMITTED_WINDOWS: u64 = 4;
+
+/// Of commits that are on time.
+const BLOCKS_IN_A_SPAN: usize = 32;
 
 /// What a ledger has made of a block.
 pub struct Merged {
@@ -30,11 +35,13 @@ pub struct Ledger {
     spans: Vec<(Span, Box<[Entry; Span::WINDOWS as usize]>)>,
     /// The sums of all earlier spans are packed.
     plain_from: Span,
-    /// The fingerprints of the blocks that it has counted.
-    blocks: BTreeMap<Span, Vec<u64>>,
+    /// The fingerprints of the blocks that it has counted, in the order of their spans.
+    blocks: Vec<(Span, Vec<u64>)>,
 }
 
 impl Ledger {
+    pub(super) const PRELOADING_STEPS: usize = 3;
+
     /// The index of a window's span, or where that would go, and the window's place in it.
     #[inline(always)]
     fn find(&self, window: Window) -> (Result<usize, usize>, usize) {
@@ -121,10 +128,31 @@ impl Ledger {
         bits.into_iter().for_each(prefetch_all);
     }
 
+    /// Loads what a commit needs of the windows up to `newest`, in [`Self::PRELOADING_STEPS`]. Each follows the
+    /// pointers that the one before has loaded.
+    #[inline]
+    pub(super) fn preload(&self, step: usize, newest: Window) {
+        let entries = || (0..COMMITTED_WINDOWS).filter_map(|back| self.get(newest.minus(back)));
+        match step {
+            0 => {
+                self.spans.last().into_iter().for_each(preload);
+                self.blocks.last().into_iter().for_each(preload);
+            }
+            1 => {
+                entries().for_each(preload);
+                self.blocks.last().and_then(|(_, all)| all.last()).into_iter().for_each(preload);
+            }
+            _ => entries().for_each(|entry| {
+                entry.preload_sums();
+                entry.preload_bits();
+            }),
+        }
+    }
+
     /// It also packs what it keeps.
     pub(super) fn forget_before(&mut self, floor: Window) {
         self.spans.retain(|(span, _)| span.windows().start >= floor);
-        self.blocks.retain(|span, _| span.windows().start >= floor);
+        self.blocks.retain(|(span, _)| span.windows().start >= floor);
         for (_, entries) in
             self.spans.iter_mut().rev().skip(PLAIN_SPANS).take_while(|(span, _)| *span >= self.plain_from)
         {
@@ -144,7 +172,7 @@ impl Ledger {
 
     /// The fingerprints of blocks whose readings it has.
     pub fn blocks(&self, span: Span) -> &[u64] {
-        self.blocks.get(&span).map_or(&[], Vec::as_slice)
+        self.blocks.binary_search_by_key(&span, |(span, _)| *span).map_or(&[], |index| &self.blocks[index].1)
     }
 
     /// How many readings each window of a stretch has.
@@ -190,9 +218,9 @@ impl Ledger {
     }
 
     /// Adds a block that shares no reading with the ledger.
-    fn add(&mut self, block: &Block) {
+    fn add<'a>(&mut self, block: &Block, planes: impl Iterator<Item = Plane<'a>>) {
         let mut intervals = &block.intervals()[..];
-        for plane in block.planes() {
+        for plane in planes {
             let entry = self.entry(plane.window);
             entry.set_bits(&plane, &mut intervals);
             entry.add_sums(&plane);
@@ -201,13 +229,23 @@ impl Ledger {
     }
 
     fn note(&mut self, block: &Block) {
-        self.blocks.entry(block.span()).or_default().push(block.fingerprint());
+        match self.blocks.iter().rposition(|(span, _)| *span <= block.span()) {
+            Some(index) if self.blocks[index].0 == block.span() => {
+                self.blocks[index].1.push(block.fingerprint())
+            }
+            before => {
+                let mut all = Vec::with_capacity(BLOCKS_IN_A_SPAN);
+                all.push(block.fingerprint());
+                self.blocks.insert(before.map_or(0, |index| index + 1), (block.span(), all));
+            }
+        }
     }
 
     /// Adds those readings of a block from a disk or a peer whose slots are free.
     pub fn merge(&mut self, block: &Block) -> Merged {
         let (mut overlaps, mut adds) = (false, false);
-        for plane in block.planes() {
+        let planes = SmallVec::<[Plane; COMMITTED_WINDOWS as usize]>::from_iter(block.planes());
+        for plane in &planes {
             let entry = self.entry(plane.window);
             for (index, bits) in plane.words() {
                 let held = entry.word(plane.slot, index);
@@ -217,10 +255,10 @@ impl Ledger {
         let is_free = |row: &Row| self.get(row.window).is_none_or(|entry| !entry.has(row.slot(), row.seat));
         let new = match (adds, overlaps) {
             (false, _) => None,
-            (true, false) => Some(block.clone()),
-            (true, true) => select([block], is_free),
+            (true, false) => Some(block.clone()).inspect(|new| self.add(new, planes.into_iter())),
+            (true, true) => select([block], is_free).inspect(|new| self.add(new, new.planes())),
         };
-        Merged { new: new.inspect(|new| self.add(new)), overlaps }
+        Merged { new, overlaps }
     }
 
     /// Counts the windows of a gain anew. With `others` it must have all their readings, and no bit may be only claimed.
@@ -228,7 +266,7 @@ impl Ledger {
         gain.windows.iter().for_each(|window| self.entry(*window).clear());
         let is_wanted = |block: &&Block| gain.windows.range(block.windows()).next().is_some();
         let blocks = gain.blocks.iter().chain(others).filter(is_wanted);
-        select(blocks, |row| gain.windows.contains(&row.window)).inspect(|all| self.add(all));
+        select(blocks, |row| gain.windows.contains(&row.window)).inspect(|all| self.add(all, all.planes()));
     }
 }
 

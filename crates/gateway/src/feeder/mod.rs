@@ -18,8 +18,8 @@ pub use heritage::{Heritage, Search};
 use itertools::Itertools;
 pub use ledger::{Ledger, Merged};
 use nordlicht_core::catalogue::settled_before;
-use nordlicht_core::{ClusterTime, Mono, Placement, Witnesses};
-use nordlicht_runtime::prefetch_all;
+use nordlicht_core::{ClusterTime, Mono, Placement, Roster, Witnesses};
+use nordlicht_runtime::{prefetch_all, preload};
 use nordlicht_store::{Gain, Reader, Span};
 use nordlicht_wire::{FeederId, Seat, Window};
 pub use owned::Owned;
@@ -321,6 +321,29 @@ impl Feeders {
     #[inline]
     pub(crate) fn warm(&self, feeder: FeederId) {
         self.get(feeder).and_then(|it| it.role.taking()).into_iter().for_each(prefetch_all);
+    }
+
+    /// Loads what a commit of these feeders needs first, on its owner or its copy. All of them take each step together.
+    #[inline(never)]
+    pub(crate) fn preload_commits(&self, feeders: impl Iterator<Item = FeederId> + Clone, newest: Window) {
+        let feeders = || feeders.clone().filter_map(|it| self.get(it));
+        feeders().for_each(preload);
+        feeders().filter_map(|it| it.role.taking()).for_each(preload);
+        for step in 0..Ledger::PRELOADING_STEPS {
+            feeders().for_each(|it| it.ledger.preload(step, newest));
+        }
+    }
+
+    /// The same for a beat that visits all feeders.
+    #[inline(never)]
+    pub(crate) fn preload_beat(&self, roster: &Roster) {
+        self.iter().for_each(|(_, feeder)| preload(feeder));
+        let taking = || self.taking.iter().filter_map(|it| self.get(*it)?.role.taking());
+        taking().for_each(preload);
+        taking().for_each(|owned| owned.intake.headrooms.preload_windows());
+        let tables = || self.taking.iter().filter_map(|it| roster.table(*it));
+        tables().for_each(|table| preload(&**table));
+        tables().for_each(|table| _ = std::hint::black_box(table.term(0)));
     }
 
     /// Those of `wanted` that take readings, each with its ledger and its part of `wanted`, which is sorted by feeder.

@@ -89,8 +89,8 @@ impl Owned {
         copy: Standing,
         mut receipts: Receipts,
     ) -> (Batch, PendingAcks) {
-        let mut windows: Vec<Window> =
-            blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
+        let mut windows = Vec::with_capacity(2 * blocks.len().max(4));
+        windows.extend(blocks.iter().flat_map(Block::planes).map(|plane| plane.window));
         windows.sort_unstable();
         windows.dedup();
         let fresh = windows.clone();

@@ -58,6 +58,9 @@ impl Withheld {
 
     /// From the first to the last that the aggregators have to be told of. Call it with each strong beat.
     pub fn name(&mut self, now: Mono, floor: Window, has_intake: bool) -> Option<Range<Window>> {
+        if self.0.is_empty() {
+            return None;
+        }
         self.0.retain(|window, wait| {
             wait.beats_left -= u8::from(wait.is_overdue(now) && !has_intake);
             *window >= floor && wait.beats_left > 0

@@ -16,6 +16,7 @@ impl Gateway {
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
         let (floor, workers) = (self.feeders.floor(), self.workers_for(feeders.len()));
         self.rhythm.commits += 1;
+        self.feeders.preload_commits(feeders.iter().copied(), time.window());
         let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
         let is_at_ease = !self.workload.has_caused_gaps();
         let map = self.view.as_ref().map(|(map, _)| map);
@@ -87,6 +88,9 @@ impl Gateway {
             let settled = self.member.time(now).map_or(Window::NEVER, |time| settled_before(time.window()));
             let settled = settled.max(self.log.state.trimmed);
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
+            if let Some(time) = self.member.time(now) {
+                self.feeders.preload_commits(sent.pending.iter().map(|it| it.feeder), time.window());
+            }
             for mut pending in sent.pending {
                 if answer.refused.binary_search(&pending.feeder).is_ok() {
                     self.give_up(&pending);

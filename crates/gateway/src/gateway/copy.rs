@@ -86,6 +86,9 @@ impl Gateway {
         batches: Vec<Batch>,
     ) -> Option<Comparison> {
         let (floor, mut differing) = (self.feeders.floor(), Vec::new());
+        if let Some(time) = self.member.time(now) {
+            self.feeders.preload_commits(batches.iter().map(|it| it.feeder), time.window());
+        }
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
         batches.iter().for_each(|it| self.feeders.of(it.feeder).catching_up.on_batch(now, boot, it));
         for batch in batches {
@@ -142,13 +145,12 @@ impl Gateway {
                 true => return None,
                 false => {}
             }
-            let (feeder, windows) =
-                (block.feeder(), Vec::from_iter(block.planes().map(|plane| plane.window)));
+            let feeder = block.feeder();
             if block.span().windows().start < self.feeders.floor() {
                 self.log.unite(block.clone());
                 continue;
             }
-            self.pass_on(sender, feeder, windows.into_iter());
+            self.pass_on(sender, feeder, block.planes().map(|plane| plane.window));
             let Feeder { role, ledger, .. } = self.feeders.of(feeder);
             let Merged { new, overlaps } = ledger.merge(&block);
             if let Some((owned, new)) = role.as_owner().zip(new.as_ref()).filter(|_| !fetched) {

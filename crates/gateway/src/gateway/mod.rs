@@ -353,6 +353,9 @@ impl Gateway {
         if self.rhythm.batches_due {
             self.send_batches(now, out);
         }
+        if let (Some(_), Some((_, roster))) = (phase, &self.view) {
+            self.feeders.preload_beat(roster);
+        }
         self.read_registers(now, phase.is_some(), out);
         if let Some(phase) = phase {
             self.pass_heritage(now, time, out);

@@ -2,13 +2,13 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
-use nordlicht_runtime::prefetch_at;
+use nordlicht_runtime::{prefetch_at, preload};
 use nordlicht_store::Row;
 use nordlicht_wire::{
     Ack, Credit, FeederId, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
 };
 
-use super::summaries::{Ask, Table, print};
+use super::summaries::{Ask, MOST_PRELOADED, Table, print};
 use super::{Intake, SeatState};
 use crate::feeder::Ledger;
 use crate::replication::receipts::{Acks, Receipt, Receipts};
@@ -138,21 +138,17 @@ impl Intake {
         let mut drafter =
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
-        let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
+        let mut tables = None;
         receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
         for seat in due {
+            let tables = tables.get_or_insert_with(|| live.map(|stretch| self.summaries.of(stretch, ledger)));
             let seat_state = &mut self.seat_states[seat as usize];
             let SeatState { source, dense, key, .. } = *seat_state;
             let (first, slots) = LiveBit::named(self.first, dense, std::mem::take(&mut seat_state.slots));
             let fingerprint = std::mem::take(&mut self.fingerprints[seat as usize]);
             let note = Note { seat, source, first, slots, dense, fingerprint };
             self.contacts.on_heard(seat);
-            drafter.draft(
-                &note,
-                Verdict::Saved,
-                summaries(&mut tables, &note),
-                receipts.acks.add(source, key),
-            );
+            drafter.draft(&note, Verdict::Saved, summaries(tables, &note), receipts.acks.add(source, key));
         }
         debug_assert!(
             (0..).zip(&self.seat_states).all(|(seat, it)| it.is_at_rest() || self.stirred.awaits_visit(seat))
@@ -203,6 +199,10 @@ impl Intake {
     fn visit_seats(&mut self, now: Window) -> Vec<SeatId> {
         let (seat_states, first, next_first) = (&mut self.seat_states[..], self.first, now.minus(1));
         let mut due = Vec::with_capacity(seat_states.len());
+        if seat_states.len() <= self.cells.len().min(MOST_PRELOADED) {
+            self.pace.preload();
+            preload(seat_states);
+        }
         self.pace.decide(|pace| {
             self.stirred.visit(&self.cells, |seat| {
                 prefetch_at(seat_states, seat as usize + SEATS_AHEAD);

@@ -24,6 +24,7 @@ pub struct Worker {
     /// The new ones among the old readings of a step.
     pub old_cells: Vec<Cell>,
     pub paired: crate::live::Paired,
+    pub reports: super::slot::NamedReports,
     pub unbatched: super::batches::Unbatched,
     /// Keeps the nonces of its acks apart.
     pub unique: u64,

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use nordlicht_cipher::Opening;
 use nordlicht_core::message::query::Cause;
-use nordlicht_runtime::{prefetch, prefetch_at};
+use nordlicht_runtime::{prefetch, prefetch_at, preload};
 use nordlicht_wire::{
     Batch, HEADER, Key, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS,
 };
@@ -19,8 +19,10 @@ use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Sort, Wanted, shed};
 use crate::live::Paired;
 
-/// How far the sample times in one train of datagrams lie from the first.
-const SPREAD_MS: u64 = 40;
+/// How far the sample times in one train of datagrams lie before and after the first.
+const SPREAD_MS: [u64; 2] = [20, 90];
+/// If a train has a reading for one in so many seats, loading all seats in order is quicker than loading its own.
+const DENSE_ONE_IN: usize = 5;
 
 /// A run while it is taken.
 pub(super) struct Taking<'a> {
@@ -58,9 +60,6 @@ impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_> {
 
     #[inline(always)]
     fn on_opened(&mut self, index: usize, body: Option<&[u8; Reading::BODY]>) {
-        if let Some(later) = self.fresh.get(index + LOOK_AHEAD) {
-            self.slot.warm(later.sample.seat);
-        }
         let Fresh { sample, place } = self.fresh[index];
         // In a closure, this would stay a call.
         if let Some(body) = body
@@ -83,7 +82,7 @@ impl Intake {
     pub fn warm(&self, step: usize, run: &Run<'_>, ledger: &Ledger) {
         let (head, [before_ms, after_ms]) = match run.frames {
             // Links differ in their delay, so neighbouring frames may be in neighbouring slots.
-            Frames::Single(frames) => (Reading::head_of(&frames[0]), [SPREAD_MS; 2]),
+            Frames::Single(frames) => (Reading::head_of(&frames[0]), SPREAD_MS),
             Frames::Live(frames) => (LiveBatch::newest_of(&frames[0]), [LiveBatch::WAIT_MS, 0]),
             Frames::Batch(_) => return,
         };
@@ -99,10 +98,10 @@ impl Intake {
             _ => {
                 heads.for_each(|head| ledger.warm_bits(head.window(), head.slot()));
                 match run.frames {
-                    Frames::Single(all) => all
-                        .iter()
-                        .take(LOOK_AHEAD)
-                        .for_each(|it| self.warm_seat(Reading::head_of(it).seat.index as usize)),
+                    Frames::Single(all) if all.len() > LOOK_AHEAD => {}
+                    Frames::Single(all) => {
+                        all.iter().for_each(|it| self.warm_seat(Reading::head_of(it).seat.index as usize))
+                    }
                     Frames::Live(all) => all
                         .iter()
                         .take(LOOK_AHEAD)
@@ -205,8 +204,10 @@ impl Intake {
     ) {
         let at = |place: &u16| &frames[usize::from(*place)];
         sieve.start(frames);
+        let mut has_all_seats = false;
         while !sieve.is_done() {
             sieve.sift(frames, &taking.usual_ms, context.ledger);
+            has_all_seats = has_all_seats || self.preload_seats(sieve);
             if !sieve.reports.is_empty() {
                 self.take_reports(frames, &sieve.reports, &mut context.worker.counters);
             }
@@ -242,6 +243,23 @@ impl Intake {
         }
     }
 
+    /// Loads the seats of the fresh readings. Returns whether it has loaded all seats.
+    #[inline(never)]
+    fn preload_seats(&self, sieve: &Sieve) -> bool {
+        let (states, latest) = (&self.seat_states[..], self.headrooms.latest());
+        let is_dense = DENSE_ONE_IN * sieve.usual_left() > states.len();
+        if is_dense {
+            preload(states);
+            preload(latest);
+        } else {
+            for seat in sieve.fresh.iter().map(|it| it.sample.seat as usize) {
+                states.get(seat).into_iter().for_each(preload);
+                latest.get(seat).into_iter().for_each(preload);
+            }
+        }
+        is_dense
+    }
+
     /// Opens and takes the frames at the `fresh` places, which are of one slot, and adds those that it can't to `unusual`.
     /// So a seat changes to its next key only once no frame is left that was opened under the last. False, and it does
     /// nothing, if the ledger has no room for the slot.
@@ -255,7 +273,6 @@ impl Intake {
     ) -> bool {
         let first = (&head(&frames[usize::from(fresh[0].place)]), Known::UsualTime);
         let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
-            fresh.iter().take(LOOK_AHEAD).for_each(|it| slot.warm(it.sample.seat));
             nordlicht_cipher::open_each(fresh.len(), &mut Filling { frames, fresh, unusual, slot });
         });
         context.worker.counters.frames_opened += taken.unwrap_or(0) as u64;

@@ -37,6 +37,11 @@ impl Sieve {
         self.waiting[0].extend(0..u16::try_from(frames.len()).expect("a train is taken in pieces"));
     }
 
+    /// The fresh readings, and those that wait for their slot's turn.
+    pub fn usual_left(&self) -> usize {
+        self.fresh.len() + self.waiting[0].len()
+    }
+
     pub fn is_done(&self) -> bool {
         self.waiting[0].is_empty()
     }

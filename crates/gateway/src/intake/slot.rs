@@ -1,12 +1,10 @@
 //! Makes authentic readings part of the next commit. What one slot's readings share is looked up once.
 
-use std::net::SocketAddr;
-
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::{Cell, Row};
-use nordlicht_wire::{Key, MAX_AHEAD_MS, Reading, ReadingHead, SeatId, Values, Window};
+use nordlicht_wire::{Interval, Key, MAX_AHEAD_MS, Reading, ReadingHead, SeatId, Values, Window};
 
-use super::acks::{LiveBit, Note, note};
+use super::acks::{LiveBit, note};
 use super::{Context, Intake, LOOK_AHEAD, SeatState, Sender};
 use crate::feeder::Claims;
 use crate::live::{Latest, MAX_SEATS, Paired};
@@ -40,23 +38,17 @@ impl Sample {
 
 /// One slot of one window, for up to [`Paired::MOST`] readings at one interval from one source.
 pub struct Slot<'a> {
-    first: ReadingHead,
+    interval: Interval,
     window: Window,
     window_ms: u64,
     known: Known,
     takes_carried: bool,
     takes_no_frequency: bool,
-    live: LiveBit,
-    source: u32,
-    sender: Sender,
-    latest_ms: u64,
     claims: Claims<'a>,
-    seat_states: &'a mut [SeatState],
-    latest: &'a mut [Latest],
-    sources: &'a [SocketAddr],
-    late: &'a mut Vec<Note>,
+    seat_states: &'a [SeatState],
     cells: Vec<Cell>,
-    paired: &'a mut Paired,
+    /// The report that each new cell's reading names.
+    reports: &'a mut [u8; Paired::MOST],
     count: usize,
 }
 
@@ -73,41 +65,75 @@ impl Intake {
         let (window, interval, seats) = (first.window(), first.interval, self.seat_states.len());
         let mut slot = Slot {
             claims: ledger.claims(first, seats, known == Known::Admitted)?,
-            first: *first,
+            interval,
             window,
             window_ms: window.start_ms(),
             known,
             takes_carried: *takes_carried,
             takes_no_frequency: *takes_no_frequency,
-            live: LiveBit::of(self.first, first),
-            source,
-            sender,
-            latest_ms: time.window().end_ms() + MAX_AHEAD_MS,
-            seat_states: &mut self.seat_states,
-            latest: self.headrooms.seats(seats),
-            sources: &self.sources,
-            late: &mut self.late,
+            seat_states: &self.seat_states,
             cells: std::mem::take(&mut self.cells),
-            paired: &mut worker.paired,
+            reports: &mut worker.reports.0,
             count: 0,
         };
         take(&mut slot);
         let Slot { cells, count, .. } = slot;
-        self.headrooms.dormant.wake(cells.iter().rev().take(count).map(|cell| cell.seat()));
+        // Three short loops keep their values in registers, and one long loop would not.
+        let new = &cells[cells.len() - count..];
+        let latest_ms = time.window().end_ms() + MAX_AHEAD_MS;
+        pair((new, &worker.reports.0), (first, latest_ms), self.headrooms.seats(seats), &mut worker.paired);
+        self.owe_acks(new, LiveBit::of(self.first, first), (source, sender));
+        self.headrooms.dormant.wake(new.iter().map(|cell| cell.seat()));
         self.cells = cells;
         self.headrooms.add((window, interval), time.window(), &worker.paired, count);
         Some(count)
     }
+
+    #[inline(never)]
+    fn owe_acks(&mut self, cells: &[Cell], LiveBit { dense, bit }: LiveBit, (source, sender): (u32, Sender)) {
+        let (seat_states, sources) = (&mut self.seat_states[..], &self.sources[..]);
+        for cell in cells {
+            let seat_state = &mut seat_states[cell.seat() as usize];
+            // Each of two devices with one id must get only the acks of its own readings.
+            let is_alone = (seat_state.slots == 0)
+                | (seat_state.dense == dense) & (seat_state.source == source)
+                || seat_state.dense == dense
+                    && sources[seat_state.source as usize] == sources[source as usize];
+            if bit != 0 && is_alone {
+                (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
+                (seat_state.source, seat_state.sender) = (source, Some(sender));
+            } else {
+                note(&mut self.late, &cell.row(), source, dense);
+            }
+        }
+    }
+}
+
+/// Room for the editions of the reports that one slot's readings name.
+pub struct NamedReports([u8; Paired::MOST]);
+
+impl Default for NamedReports {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+/// Makes each of a slot's new readings its seat's newest, and pairs it with the seat's report.
+#[inline(never)]
+fn pair(
+    (cells, reports): (&[Cell], &[u8; Paired::MOST]),
+    (first, latest_ms): (&ReadingHead, u64),
+    latest: &mut [Latest],
+    paired: &mut Paired,
+) {
+    let window_ms = first.window().start_ms();
+    for (index, (&report, cell)) in reports.iter().zip(cells).enumerate() {
+        let head = ReadingHead { time_ms: window_ms + u64::from(cell.offset_ms()), report, ..*first };
+        paired.set(index, latest[cell.seat() as usize].on_reading(&head, &cell.values(), latest_ms));
+    }
 }
 
 impl Slot<'_> {
-    /// Starts loading all that [`Self::key`] and [`Self::accept`] need of a seat.
-    #[inline(always)]
-    pub fn warm(&self, seat: SeatId) {
-        prefetch_at(self.seat_states, seat as usize);
-        prefetch_at(self.latest, seat as usize);
-    }
-
     /// Any key will do for a seat that doesn't exist, since its readings are not accepted.
     #[inline(always)]
     pub fn key(&self, seat: SeatId) -> &Key {
@@ -123,9 +149,9 @@ impl Slot<'_> {
     /// False if the seat has a reading for this slot already, or has another interval in this window.
     #[inline(always)]
     pub fn accept_valid(&mut self, Sample { seat, offset_ms, report }: Sample, values: Values) -> bool {
-        let Self { first, window, live: LiveBit { dense, bit }, source, .. } = *self;
-        let (seat, interval) = (seat % MAX_SEATS, first.interval);
-        let Some(seat_state) = self.seat_states.get_mut(seat as usize) else { return false };
+        let (seat, Self { window, interval, .. }) = (seat % MAX_SEATS, &*self);
+        let row = Row { window: *window, seat, offset_ms, interval: *interval, values };
+        let Some(seat_state) = self.seat_states.get(seat as usize) else { return false };
         if !self.claims.is_free(seat) || seat_state.ends && self.known == Known::UsualTime {
             return false;
         }
@@ -136,22 +162,10 @@ impl Slot<'_> {
         }
 
         self.claims.claim(seat);
-        let row = Row { window, seat, offset_ms, interval, values };
         prefetch_at(&self.cells, self.cells.len() + LOOK_AHEAD);
         self.cells.push(row.into());
-        let head = ReadingHead { time_ms: self.window_ms + u64::from(offset_ms), report, ..first };
-        self.paired.set(self.count, self.latest[seat as usize].on_reading(&head, &values, self.latest_ms));
+        self.reports[self.count] = report;
         self.count += 1;
-        // Each of two devices with one id must get only the acks of its own readings.
-        let is_alone = (seat_state.slots == 0) | (seat_state.dense == dense) & (seat_state.source == source)
-            || seat_state.dense == dense
-                && self.sources[seat_state.source as usize] == self.sources[source as usize];
-        if bit != 0 && is_alone {
-            (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
-            (seat_state.source, seat_state.sender) = (source, Some(self.sender));
-        } else {
-            note(self.late, &self.cells[self.cells.len() - 1].row(), source, dense);
-        }
         true
     }
 }

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 
 use itertools::Itertools;
 use multiversion::multiversion;
-use nordlicht_runtime::prefetch_all;
+use nordlicht_runtime::preload;
 use nordlicht_store::{Block, Cell, Row};
 use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 
@@ -23,6 +23,8 @@ use crate::feeder::{Entry, Ledger};
 /// Each time that a seat has sent so many more duplicates, it is told of two more stretches. So a small credit soon gets
 /// past minutes of saved readings, to the lost ones behind them.
 const DUPLICATES_FOR_AN_ACK: u8 = 4;
+/// The tables of more seats would not stay in a core's cache.
+pub const MOST_PRELOADED: usize = 8192;
 /// Of one feeder. The devices of any beyond these send again.
 const MOST_DISPUTES: usize = 1024;
 /// One recall decodes about so many readings for disputes, in a few milliseconds. There is one recall in a tick at most.
@@ -269,8 +271,7 @@ impl Summaries {
     pub fn of<'a>(&'a self, stretch: Stretch, ledger: &'a Ledger) -> Table<'a> {
         let column = self.columns.get(&stretch).filter(|_| self.is_whole(stretch, ledger));
         let entries = if column.is_some() { ledger.of(stretch) } else { &[] };
-        entries.iter().for_each(Entry::warm);
-        column.inspect(|it| prefetch_all(&it.sums.by_seat[..it.sums.by_seat.len().min(2048)]));
+        entries.iter().for_each(Entry::preload_bits);
         Table {
             stretch,
             sums: column.map_or(&[], |it| &it.sums.by_seat),
@@ -340,9 +341,9 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
         let are_all_in = some.iter().filter(is_in).count() == some.len();
         let count = if are_all_in { some.len() } else { some.iter().take_while(is_in).count() };
         // Cells come in no order of seats, so each would wait for its own cache line.
-        if done == 0 && count == prints.len() && kept.len() <= cells.len().min(16_384) {
-            prefetch_all(kept);
-            prefetch_all(added);
+        if done == 0 && count == prints.len() && kept.len() <= cells.len().min(MOST_PRELOADED) {
+            preload(kept);
+            preload(added);
         }
         for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
             *sum = print(&cell.row());

@@ -60,7 +60,9 @@ impl Baselines {
 
     /// It waits for the disk. A power cut leaves the old file or the new one.
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let mut bytes = postcard::to_extend(self, vec![VERSION, 0, 0, 0, 0]).expect("a vector grows");
+        let mut bytes = Vec::with_capacity(5 + postcard::experimental::serialized_size(self).unwrap_or(0));
+        bytes.extend([VERSION, 0, 0, 0, 0]);
+        nordlicht_core::message::encoding::append(self, &mut bytes);
         let sum = crc32c::crc32c(&bytes[5..]);
         bytes[1..5].copy_from_slice(&sum.to_le_bytes());
         let written = disk.create(DRAFT).and_then(|draft| {

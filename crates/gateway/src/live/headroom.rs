@@ -8,8 +8,9 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower, SilentSeat};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_runtime::{prefetch_all, prefetch_at, preload};
 use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
+use smallvec::SmallVec;
 
 use super::dormant::Dormant;
 use super::latest::{self, Latest, Paired};
@@ -124,7 +125,8 @@ impl Headrooms {
     ) -> Option<Load> {
         self.most_w = Some(most_w);
         let taken = table.terms().filter_map(|(seats, term)| term.covers(time.window()).then_some(seats));
-        let (latest, register, taken) = (&self.seats[..], &self.register, &Vec::from_iter(taken)[..]);
+        let (latest, register, taken) =
+            (&self.seats[..], &self.register, &SmallVec::<[_; 4]>::from_iter(taken)[..]);
         let Sum { mut load, unheard } = self.dormant.sum(Seats { latest, register, time, most_w, taken });
         self.silent_devices = unheard;
         load.joined.is_whole = self.progress.is_whole(load.devices > 0 && load.devices >= load.joined.seats);
@@ -141,6 +143,10 @@ impl Headrooms {
             let newest = greeted.filter(is_later).unwrap_or(*latest);
             newest.is_silent(time).then(|| SilentSeat { seat, latest: newest.words() })
         };
+        // Mostly there is none, which a vectorised loop can tell.
+        if !self.register.has_cut_off() && !latest::has_silent(&self.seats, time) {
+            return Vec::new();
+        }
         (0..).zip(&self.seats).filter_map(newest).collect()
     }
 
@@ -192,6 +198,11 @@ impl Headrooms {
     #[inline]
     pub fn warm_window(&self, window: Window) {
         prefetch_all(&self.open[(window.0 % RING) as usize]);
+    }
+
+    #[inline]
+    pub fn preload_windows(&self) {
+        self.open.iter().for_each(|open| preload(&open.sent));
     }
 
     #[inline(always)]

@@ -137,8 +137,9 @@ impl Latest {
         })
     }
 
+    #[inline(always)]
     pub fn is_silent(&self, now: ClusterTime) -> bool {
-        self.read_ms_ago(now).is_some_and(|age_ms| (HEARD_MS..FORGOTTEN_MS).contains(&age_ms))
+        self.has_reading() & (HEARD_MS..FORGOTTEN_MS).contains(&self.age_ms(now.ms() as u32))
     }
 
     pub fn on_report(&mut self, report: &HeadroomReport) {
@@ -310,6 +311,11 @@ pub fn power(paired: &Paired, count: usize, most_w: u32) -> (u32, [[i32; 3]; 4])
         }
     }
     (known.cast_unsigned(), classes)
+}
+
+#[multiversion(targets = "simd")]
+pub fn has_silent(seats: &[Latest], now: ClusterTime) -> bool {
+    seats.iter().fold(false, |any, seat| any | seat.is_silent(now))
 }
 
 /// The part of a [`Load`] that some seats' devices add while they are heard.

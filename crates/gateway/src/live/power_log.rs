@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use nordlicht_core::message::encoding;
 use nordlicht_core::message::power::FeederPower;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, LiveBatch, RegionId, Window};
 use serde::de::DeserializeOwned;
@@ -13,11 +14,34 @@ const GROWING_WINDOWS: u64 = 5 + LiveBatch::WAIT_WINDOWS;
 
 #[derive(Default)]
 pub struct PowerLog {
-    growing: BTreeMap<(Window, RegionId, FeederId), FeederPower>,
-    /// In postcard, which takes a fraction of the room.
+    /// Each feeder's newest, in postcard, which takes a fraction of the room.
+    growing: BTreeMap<(Window, RegionId), Growing>,
     grown: BTreeMap<(Window, RegionId), Bytes>,
     /// An earlier life may have sent earlier windows, or they are forgotten.
     whole_from: Option<Window>,
+}
+
+/// One window of a region's feeders.
+#[derive(Default)]
+struct Growing {
+    bytes: Vec<u8>,
+    /// In the order of feeders: where each one's newest is in the bytes.
+    places: Vec<(FeederId, Range<usize>)>,
+}
+
+impl Growing {
+    fn add(&mut self, power: &FeederPower) {
+        let start = self.bytes.len();
+        encoding::append(power, &mut self.bytes);
+        match self.places.binary_search_by_key(&power.feeder, |(feeder, _)| *feeder) {
+            Ok(index) => self.places[index].1 = start..self.bytes.len(),
+            Err(index) => self.places.insert(index, (power.feeder, start..self.bytes.len())),
+        }
+    }
+
+    fn newest(&self) -> Bytes {
+        Vec::from_iter(self.places.iter().map(|(_, place)| &self.bytes[place.clone()])).concat().into()
+    }
 }
 
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
@@ -31,15 +55,11 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> 
 impl PowerLog {
     /// Returns the windows that have stopped growing. Those without any headroom add nothing to a region's megawatts.
     pub fn add(&mut self, now: Window, sent: &[(RegionId, FeederPower)]) -> Vec<((Window, RegionId), Bytes)> {
-        let known = sent.iter().filter(|(_, it)| it.known_eighths > 0);
-        self.growing.extend(known.map(|(region, it)| ((it.window, *region, it.feeder), *it)));
-        let young = self.growing.split_off(&(now.minus(GROWING_WINDOWS), 0, 0));
-        let mut encoded = BTreeMap::<_, Vec<u8>>::new();
-        for ((window, region, _), power) in std::mem::replace(&mut self.growing, young) {
-            let bytes = encoded.entry((window, region)).or_default();
-            *bytes = postcard::to_extend(&power, std::mem::take(bytes)).expect("plain data always encodes");
+        for (region, power) in sent.iter().filter(|(_, it)| it.known_eighths > 0) {
+            self.growing.entry((power.window, *region)).or_default().add(power);
         }
-        let grown = Vec::from_iter(encoded.into_iter().map(|(key, it)| (key, it.into_boxed_slice().into())));
+        let old = self.growing.extract_if(..(now.minus(GROWING_WINDOWS), 0), |_, _| true);
+        let grown = Vec::from_iter(old.map(|(key, it)| (key, it.newest())));
         self.grown.extend(grown.iter().cloned());
         let kept_from = now.minus(HORIZON_WINDOWS);
         self.whole_from = Some(self.whole_from.unwrap_or(now.plus(2)).max(kept_from));
@@ -57,9 +77,12 @@ impl PowerLog {
     pub fn of(&self, region: RegionId, windows: &Range<Window>) -> Vec<FeederPower> {
         let from_start = self.grown.range((windows.start, 0)..).take_while(|((it, _), _)| *it < windows.end);
         let grown = from_start.filter(|((_, of), _)| *of == region).flat_map(|(_, bytes)| decode(bytes));
-        let growing =
-            self.growing.iter().filter(|((window, of, _), _)| *of == region && windows.contains(window));
-        grown.chain(growing.map(|(_, power)| *power)).collect()
+        let mut all = Vec::from_iter(grown);
+        for (_, growing) in self.growing.iter().filter(|((it, of), _)| *of == region && windows.contains(it))
+        {
+            all.extend(decode::<FeederPower>(&growing.newest()));
+        }
+        all
     }
 }
 

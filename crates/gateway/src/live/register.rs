@@ -8,7 +8,7 @@ use nordlicht_core::message::power::Headroom;
 use nordlicht_core::message::words::Words;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{Mono, belief};
-use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_runtime::{prefetch_all, prefetch_at, preload};
 use nordlicht_wire::{DeviceId, Meter, SeatId};
 
 use super::latest::{AGED, MAX_SEATS, UNREAD, UNUSUAL, USUAL};
@@ -152,6 +152,15 @@ impl Register {
     #[inline]
     pub fn is_cut_off(&self, seat: SeatId) -> bool {
         matches!(self.wanted[seat as usize], WITHOUT_ACKS | WITHOUT_TICKET)
+    }
+
+    pub fn has_cut_off(&self) -> bool {
+        self.wanted.iter().fold(false, |any, it| any | matches!(*it, WITHOUT_ACKS | WITHOUT_TICKET))
+    }
+
+    #[inline(always)]
+    pub fn preload(&self, seat: SeatId) {
+        self.seats.get(seat as usize).into_iter().for_each(preload);
     }
 
     #[inline(always)]

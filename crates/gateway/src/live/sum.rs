@@ -8,6 +8,7 @@ use std::ops::Range;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w};
 use nordlicht_core::message::control::Load;
+use nordlicht_runtime::preload;
 use nordlicht_wire::SeatId;
 
 use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
@@ -54,14 +55,16 @@ impl Seats<'_> {
             (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
         let chunks = latest.chunks(SUMMED_AT_ONCE).zip(wanted.chunks(SUMMED_AT_ONCE));
         for (first, (latest, wanted)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
+            preload(wanted);
+            preload(latest);
             let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
             // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
             let mut sifted: Option<Vec<Latest>> = None;
             for (block, (kinds, wanted)) in kinds.chunks(BLOCK).zip(wanted.chunks(BLOCK)).enumerate() {
-                let mut bits = wanted_among(kinds, wanted);
-                while bits != 0 {
-                    let place = block * BLOCK + bits.trailing_zeros() as usize;
-                    bits &= bits - 1;
+                let bits = wanted_among(kinds, wanted);
+                let places = || nordlicht_store::seats_of(block, bits).map(|place| place as usize);
+                places().for_each(|place| self.register.preload(seat_at(first + place)));
+                for place in places() {
                     let seat = seat_at(first + place);
                     if self.place(seat, &mut load.joined) == Some(false) {
                         unheard += 1;

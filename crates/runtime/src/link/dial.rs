@@ -51,7 +51,7 @@ struct Waiting {
 impl Waiting {
     fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<Vec<u8>> {
         let (_, message) = self.messages.pop_front_if(|(since, message)| wanted(*since, message.len()))?;
-        self.bytes -= message.len() + OVERHEAD;
+        self.bytes -= message.capacity() + OVERHEAD;
         Some(message)
     }
 }
@@ -74,7 +74,7 @@ impl Queue {
         if message.len() >= LARGE_BYTES && newest.any(|(_, other)| *other == message) {
             return true;
         }
-        waiting.bytes += message.len() + OVERHEAD;
+        waiting.bytes += message.capacity() + OVERHEAD;
         waiting.messages.push_back((Instant::now(), message));
         drop(waiting);
         self.filled.notify_one();

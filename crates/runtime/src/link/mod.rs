@@ -459,16 +459,14 @@ impl Links {
 }
 
 fn encode(message: &Message) -> Vec<u8> {
-    if message.lane() == Lane::Urgent
-        && let Ok(encoded) = postcard::to_slice(message, &mut [0; Lane::URGENT_BYTES])
-    {
-        return encoded.to_vec();
-    }
-    // A commit is a few large blocks, so measuring it is cheaper than growing into it.
-    let size =
-        matches!(message, Message::Copy(_)).then(|| postcard::experimental::serialized_size(message).ok());
-    postcard::to_io(message, Vec::with_capacity(size.flatten().unwrap_or(256)))
-        .expect("every message has a postcard encoding")
+    // Growing would copy it again. A commit is a few large blocks, so measuring that is cheap.
+    let size = match message {
+        Message::Copy(_) => postcard::experimental::serialized_size(message).unwrap_or(0),
+        _ => Lane::URGENT_BYTES,
+    };
+    let mut encoded = Vec::with_capacity(size);
+    nordlicht_core::message::encoding::append(message, &mut encoded);
+    encoded
 }
 
 /// A node's id in a datagram's header or a stream's greeting.

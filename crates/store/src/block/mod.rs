@@ -192,7 +192,7 @@ impl Block {
     }
 
     /// In the order of (window, slot). A seat's second reading for a slot is in a second plane of that slot.
-    pub fn planes(&self) -> impl Iterator<Item = Plane<'_>> {
+    pub fn planes(&self) -> impl Iterator<Item = Plane<'_>> + Clone {
         let mut input = Input(&self.bytes[self.planes.clone()]);
         std::iter::from_fn(move || Plane::read(&mut input, self.span).ok())
     }
