@@ -14,6 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::dial::HANDSHAKE_WITHIN;
+use super::own_streams::OwnStreams;
 use super::tls::Incoming;
 use super::{Links, MAX_MESSAGE_BYTES, operator};
 use crate::config::OPERATOR;
@@ -36,6 +37,7 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
             _ = keys.changed() => {
                 handshakes.shutdown().await;
                 readers.values().filter_map(|(_, reader)| reader.as_ref()).for_each(AbortHandle::abort);
+                links.own_streams.iter().for_each(OwnStreams::end_all);
             }
             accepted = listener.accept() => match accepted {
                 Ok((tcp, _)) => {
@@ -57,8 +59,12 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
                     let (room, reader) =
                         readers.entry(caller).or_insert_with(|| (Arc::new(Semaphore::new(INBOX_BYTES)), None));
                     // Ending the peer's older connection keeps its messages in order.
-                    let new = tokio::spawn(read(links.clone(), (peer, address), stream, room.clone())).abort_handle();
-                    reader.replace(new).inspect(AbortHandle::abort);
+                    let read = |stream| read(links.clone(), (peer, address), stream, room.clone());
+                    match &links.own_streams {
+                        // If that fails the stream ends, and its peer calls again.
+                        Some(own) => _ = own.add(caller, stream, read).inspect(|()| links.waker.wake()),
+                        None => _ = reader.replace(tokio::spawn(read(stream)).abort_handle()).inspect(AbortHandle::abort),
+                    }
                 }
                 failed => {
                     links.counters.handshakes_failed.add(1);
@@ -95,10 +101,9 @@ async fn read(
         }
         stream.read_exact(&mut buffer[..len]).await?;
         if let Some(message) = links.admit(peer, address, &buffer[..len]) {
-            let wakes = !matches!(links.me.role, Role::Coordinator | Role::Gateway | Role::Relay)
-                || !message.can_wait();
+            let can_wait = matches!(links.me.role, Role::Coordinator | Role::Relay) && message.can_wait();
             links.inbox.push(peer, message, place.ok());
-            if wakes {
+            if !can_wait && links.own_streams.is_none() {
                 links.waker.wake();
             }
         }

@@ -3,13 +3,16 @@
 //! A connection carries messages one way, each behind its length in four bytes.
 
 use std::collections::VecDeque;
-use std::io;
+use std::future::poll_fn;
+use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use nordlicht_core::{NodeId, lock};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -23,6 +26,9 @@ const QUEUE_BYTES: usize = 64 << 20;
 const OVERHEAD: usize = 64;
 /// Messages that a stream takes between two flushes, unless one alone is larger.
 const WRITE_BYTES: usize = 64 << 10;
+/// A caller writes up to so much itself. That takes it about 50 µs, and fits the buffer of rustls.
+const AT_ONCE_BYTES: usize = 48 << 10;
+const LENGTH: usize = size_of::<u32>();
 /// A message of this size is left out if the same is among so many of the last that still wait.
 const LARGE_BYTES: usize = 16 << 10;
 const COMPARED: usize = 256;
@@ -46,9 +52,15 @@ struct Waiting {
     /// Messages have been taken, and are not yet with the kernel.
     writing: bool,
     unreachable: bool,
+    /// The connection while it has nothing to write, with the address that it goes to.
+    idle: Option<(TlsStream<TcpStream>, SocketAddr)>,
 }
 
 impl Waiting {
+    fn has_no_work(&self) -> bool {
+        self.messages.is_empty() && !self.writing
+    }
+
     fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<Vec<u8>> {
         let (_, message) = self.messages.pop_front_if(|(since, message)| wanted(*since, message.len()))?;
         self.bytes -= message.capacity() + OVERHEAD;
@@ -81,10 +93,34 @@ impl Queue {
         true
     }
 
+    /// Writes a few small messages on the caller's thread, since that costs less than waking another. False, and it does
+    /// nothing, unless an idle connection goes to `address`. What the kernel doesn't take is left to the links' thread.
+    pub fn write_at_once(&self, messages: &[Vec<u8>], address: SocketAddr) -> bool {
+        let len: usize = messages.iter().map(|it| LENGTH + it.len()).sum();
+        let Waiting { messages: queued, writing, idle, .. } = &mut *lock(&self.waiting);
+        let may_write = queued.is_empty() && !*writing && len <= AT_ONCE_BYTES;
+        let Some((stream, _)) = idle.as_mut().filter(|(_, to)| may_write && *to == address) else {
+            return false;
+        };
+        let mut framed = Vec::with_capacity(len);
+        for message in messages {
+            framed.extend_from_slice(&length_of(message));
+            framed.extend_from_slice(message);
+        }
+        let context = &mut Context::from_waker(Waker::noop());
+        let is_taken = stream.get_mut().1.writer().write_all(&framed).is_ok();
+        assert!(is_taken, "an idle connection has room for so few bytes");
+        if !matches!(Pin::new(stream).poll_flush(context), Poll::Ready(Ok(()))) {
+            *writing = true;
+            self.filled.notify_one();
+        }
+        true
+    }
+
     /// Waiting any longer would send nothing more.
     pub fn is_settled(&self) -> bool {
         let waiting = lock(&self.waiting);
-        waiting.unreachable || (waiting.messages.is_empty() && !waiting.writing)
+        waiting.unreachable || waiting.has_no_work()
     }
 
     async fn run(self: Arc<Self>, links: Arc<Links>, peer: NodeId) {
@@ -102,7 +138,8 @@ impl Queue {
                         error = self.pump(&links, peer, address, stream) => error,
                         _ = keys.changed() => io::Error::other("the keys have changed"),
                     };
-                    lock(&self.waiting).writing = false;
+                    let mut waiting = lock(&self.waiting);
+                    (waiting.writing, waiting.idle) = (false, None);
                     tracing::debug!(%peer, "the connection ended: {error}");
                 }
                 Err(error) => self.note_failure(&links, peer, &error),
@@ -124,7 +161,7 @@ impl Queue {
     }
 
     async fn not_empty(&self) {
-        while lock(&self.waiting).messages.is_empty() {
+        while lock(&self.waiting).has_no_work() {
             self.filled.notified().await;
         }
     }
@@ -139,12 +176,19 @@ impl Queue {
     ) -> io::Error {
         let mut buffer = Vec::new();
         loop {
+            lock(&self.waiting).idle = Some((stream, address));
+            // The peer sends nothing, so a read ends only with the connection.
+            let has_ended = poll_fn(|context| {
+                let mut waiting = lock(&self.waiting);
+                let (stream, _) = waiting.idle.as_mut().expect("only this task takes it");
+                Pin::new(stream).poll_read(context, &mut ReadBuf::new(&mut [0]))
+            });
             tokio::select! {
-                // The peer sends nothing, so a read ends only with the connection.
                 biased;
-                read = stream.read_u8() => return read.err().unwrap_or(io::ErrorKind::InvalidData.into()),
+                read = has_ended => return read.err().unwrap_or(io::ErrorKind::UnexpectedEof.into()),
                 () = self.not_empty() => {}
             }
+            (stream, _) = lock(&self.waiting).idle.take().expect("only this task takes it");
             if links.address_of(peer) != Some(address) {
                 return io::Error::other("its address changed");
             }
@@ -155,8 +199,7 @@ impl Queue {
                 links.counters.dropped_unreachable.add(messages.len());
                 return error;
             }
-            links.counters.bulk_sent.add(messages.len());
-            links.counters.bulk_sent_bytes.add(messages.iter().map(Vec::len).sum());
+            links.count_sent(&messages);
         }
     }
 
@@ -183,6 +226,10 @@ async fn connect(links: &Links, peer: NodeId, address: SocketAddr) -> io::Result
     stream.unwrap_or_else(|late| Err(late.into())).inspect_err(|_| links.counters.handshakes_failed.add(1))
 }
 
+fn length_of(message: &[u8]) -> [u8; LENGTH] {
+    (message.len() as u32).to_le_bytes()
+}
+
 /// Small messages share one TLS record and one system call. A large one is not copied.
 async fn write(
     stream: &mut TlsStream<TcpStream>,
@@ -191,8 +238,8 @@ async fn write(
 ) -> io::Result<()> {
     buffer.clear();
     for message in messages {
-        let (head, tail) = message.split_at(message.len().min(WRITE_BYTES - 4));
-        buffer.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        let (head, tail) = message.split_at(message.len().min(WRITE_BYTES - LENGTH));
+        buffer.extend_from_slice(&length_of(message));
         buffer.extend_from_slice(head);
         if !tail.is_empty() {
             stream.write_all(buffer).await?;

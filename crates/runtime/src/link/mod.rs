@@ -1,6 +1,7 @@
 //! The links between nodes: an urgent lane of sealed datagrams and a bulk lane of TLS streams, on one port.
 //!
-//! Urgent messages never leave the caller's thread. One more thread runs every stream.
+//! Urgent messages never leave the caller's thread. One more thread makes the connections, and does what would block on
+//! them. It also reads them, except on a gateway.
 
 mod accept;
 mod dial;
@@ -8,6 +9,7 @@ mod gather;
 mod inbox;
 mod neighbours;
 mod operator;
+mod own_streams;
 mod packing;
 mod receiver;
 #[cfg(test)]
@@ -19,6 +21,7 @@ mod urgent;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -36,6 +39,7 @@ use self::dial::Queue;
 use self::gather::Gather;
 use self::inbox::Inbox;
 use self::neighbours::Greetings;
+use self::own_streams::OwnStreams;
 use self::urgent::Sealer;
 use crate::config::{LinkSecrets, OPERATOR};
 use crate::counters::{add_to, counters};
@@ -86,6 +90,8 @@ pub struct Links {
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     map_version: AtomicU64,
     inbox: Inbox,
+    /// Only on a gateway. Other roles have deadlines that a large message must not hold up.
+    own_streams: Option<OwnStreams>,
     to_operators: broadcast::Sender<Vec<u8>>,
     pub waker: Waker,
     pub gather: Arc<Gather>,
@@ -141,6 +147,7 @@ impl Links {
         if me.role == Role::Coordinator {
             socket = socket.sorted(&[urgent::WAKES]).with_context(cannot_listen)?;
         }
+        let own_streams = (me.role == Role::Gateway).then(|| OwnStreams::new(socket.as_fd())).transpose()?;
         let links = Arc::new(Self {
             me,
             address,
@@ -150,6 +157,7 @@ impl Links {
             peers: Mutex::new(listed.map(|(id, address)| (id, Peer::new(address, true))).collect()),
             map_version: AtomicU64::new(NO_MAP),
             inbox: Inbox::default(),
+            own_streams,
             to_operators: broadcast::Sender::new(16),
             waker: Waker::new()?,
             gather,
@@ -264,10 +272,10 @@ impl Links {
         // Urgent messages don't wait while large ones are encoded.
         self.send_datagrams(urgent);
         self.send_later(Lane::Urgent, &delayed);
-        // Encoding comes first, so that the link thread wakes once for all of them.
-        let encoded: Vec<_> = bulk.into_iter().map(|(to, message)| (to, encode(message))).collect();
-        for (to, bytes) in encoded {
-            self.enqueue(to, bytes);
+        // One peer's messages leave together, and keep their order.
+        bulk.sort_by_key(|(to, _)| *to);
+        for all in bulk.chunk_by(|one, next| one.0 == next.0) {
+            self.enqueue(all[0].0, all.iter().map(|(_, message)| encode(message)).collect());
         }
         self.send_later(Lane::Bulk, &delayed);
     }
@@ -297,7 +305,9 @@ impl Links {
                 delay,
                 batch.iter().map(|(_, encoded, _)| encoded.len()).sum(),
                 move |links| match lane {
-                    Lane::Bulk => batch.into_iter().for_each(|(to, encoded, _)| links.enqueue(to, encoded)),
+                    Lane::Bulk => {
+                        batch.into_iter().for_each(|(to, encoded, _)| links.enqueue(to, vec![encoded]))
+                    }
                     Lane::Urgent => links.send_datagrams(batch),
                 },
             );
@@ -334,22 +344,29 @@ impl Links {
         });
     }
 
-    fn enqueue(self: &Arc<Self>, to: NodeId, encoded: Vec<u8>) {
-        if !self.fits(to, &encoded, MAX_MESSAGE_BYTES) {
-            return;
-        }
+    fn enqueue(self: &Arc<Self>, to: NodeId, mut messages: Vec<Vec<u8>>) {
+        messages.retain(|encoded| self.fits(to, encoded, MAX_MESSAGE_BYTES));
         if to == OPERATOR {
             // It fails if none is waiting any more.
-            _ = self.to_operators.send(encoded);
-            return;
+            return messages.into_iter().for_each(|encoded| _ = self.to_operators.send(encoded));
         }
         let start = || Queue::start(self.clone(), to);
-        let queue = lock(&self.peers).get_mut(&to).map(|peer| peer.queue.get_or_insert_with(start).clone());
-        match queue {
-            Some(queue) if queue.push(encoded) => {}
-            Some(_) => self.counters.dropped_queue_full.add(1),
-            None => self.counters.dropped_no_address.add(1),
+        let peer = lock(&self.peers)
+            .get_mut(&to)
+            .map(|peer| (peer.queue.get_or_insert_with(start).clone(), peer.address));
+        match peer {
+            Some((queue, address)) if queue.write_at_once(&messages, address) => self.count_sent(&messages),
+            Some((queue, _)) => {
+                let refused = messages.into_iter().map(|encoded| usize::from(!queue.push(encoded)));
+                self.counters.dropped_queue_full.add(refused.sum());
+            }
+            None => self.counters.dropped_no_address.add(messages.len()),
         }
+    }
+
+    fn count_sent(&self, messages: &[Vec<u8>]) {
+        self.counters.bulk_sent.add(messages.len());
+        self.counters.bulk_sent_bytes.add(messages.iter().map(Vec::len).sum());
     }
 
     fn fits(&self, to: NodeId, encoded: &[u8], limit: usize) -> bool {

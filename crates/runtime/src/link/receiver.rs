@@ -8,6 +8,7 @@ use std::time::Duration;
 use nordlicht_core::{Message, NodeId, lock};
 use tokio::sync::watch;
 
+use super::own_streams::OwnStreams;
 use super::packing::unpack;
 use super::urgent::{Opener, Refused};
 use super::{Links, Tls};
@@ -35,7 +36,10 @@ impl Receiver {
 
     pub fn try_recv(&mut self) -> Option<(NodeId, Message)> {
         if self.urgent.is_empty() && !self.drained {
-            self.read_socket();
+            self.drained = self.links.own_streams.as_ref().is_some_and(|streams| !streams.poll());
+            if !self.drained {
+                self.read_socket();
+            }
         }
         let next = self.urgent.pop_front().or_else(|| {
             self.drained = false;
@@ -45,8 +49,13 @@ impl Receiver {
     }
 
     pub fn wait(&self, timeout: Duration, sockets: &[BorrowedFd]) {
-        if self.urgent.is_empty() && self.links.inbox.is_empty() {
-            self.links.waker.wait_on(timeout, sockets.iter().copied().chain([self.links.socket.as_fd()]));
+        let streams = self.links.own_streams.as_ref();
+        if self.urgent.is_empty()
+            && self.links.inbox.is_empty()
+            && !streams.is_some_and(OwnStreams::is_stirred)
+        {
+            let own = streams.map(OwnStreams::waking).into_iter().chain([self.links.socket.as_fd()]);
+            self.links.waker.wait_on(timeout, sockets.iter().copied().chain(own));
         }
     }
 

@@ -47,6 +47,7 @@ impl LinkThread {
                     tokio::time::sleep(Duration::from_millis(1)).await;
                 }
             });
+            links.own_streams.iter().for_each(super::OwnStreams::end_all);
         };
         Ok(Self(Some((end, std::thread::Builder::new().name("links".into()).spawn(run)?))))
     }

@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use super::own_streams::Socket;
 use super::{id_bytes, id_from_bytes};
 use crate::config::{LinkSecrets, dns_name};
 
@@ -29,7 +30,7 @@ const PROBE_AFTER: Duration = Duration::from_secs(1);
 /// rustls alone would make a system call for every 4 KiB.
 const READ_BYTES: usize = 64 << 10;
 
-pub type Incoming = server::TlsStream<BufReader<TcpStream>>;
+pub type Incoming = server::TlsStream<BufReader<Socket>>;
 
 pub struct Tls {
     pub(super) me: NodeId,
@@ -89,8 +90,11 @@ impl Tls {
     pub async fn answer(&self, tcp: TcpStream) -> io::Result<(Incoming, NodeId, SocketAddr)> {
         tune(&tcp)?;
         let mut address = tcp.peer_addr()?;
-        let mut stream =
-            self.acceptor.accept(BufReader::with_capacity(READ_BYTES, tcp)).await.map_err(explain)?;
+        let mut stream = self
+            .acceptor
+            .accept(BufReader::with_capacity(READ_BYTES, Socket::Tokio(tcp)))
+            .await
+            .map_err(explain)?;
         let mut claimed = [0; 3];
         stream.read_exact(&mut claimed).await?;
         address.set_port(stream.read_u16().await?);

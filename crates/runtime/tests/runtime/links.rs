@@ -101,6 +101,21 @@ fn bulk_messages_of_any_size_keep_their_order() {
 }
 
 #[test]
+fn a_gateway_reads_small_and_large_messages_whole_and_in_order() {
+    let cluster = Cluster::new();
+    let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
+    assert_linked(&mut gateway, &mut coordinator);
+    // The caller writes the small ones itself, but none may overtake a large one. One of those fills the inbox alone.
+    let sizes =
+        [9, 40_000, 300_000, 7, 40_000, 65_536, 0].repeat(10).into_iter().chain([17 << 20, 0, 65_536, 7]);
+    let (count, sender) = (sizes.clone().count() as u64, coordinator.handle());
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..).zip(sizes).for_each(|(n, size)| sender.send(GATEWAY, &bulk(n, size))));
+        (0..count).for_each(|n| assert_eq!(next(&mut gateway), (COORDINATOR, n)));
+    });
+}
+
+#[test]
 fn a_peer_that_floods_fills_only_its_own_queue() {
     let cluster = Cluster::new();
     let mut coordinator = cluster.start(COORDINATOR);

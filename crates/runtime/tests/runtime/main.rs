@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use nordlicht_core::message::lease::{LeaseMessage, Request};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Role};
+use nordlicht_core::{ClusterMap, Lane, Message, Mono, NodeId, Role};
 use nordlicht_runtime::{ClusterDir, ClusterSpec, Counts, Faults, Fleet, Node, NodeConfig, provision};
 use tempfile::TempDir;
 
@@ -138,11 +138,19 @@ fn counter(node: &Node, name: &str) -> u64 {
 /// Each lane, there and back. `b` need not know `a`.
 fn assert_linked(a: &mut Node, b: &mut Node) {
     for message in [urgent(1), bulk(1, 10)] {
-        a.send(b.id, &message);
-        assert_eq!(next(b), (a.id, 1));
-        b.send(a.id, &message);
-        assert_eq!(next(a), (b.id, 1));
+        assert_passes(&message, a, b);
+        assert_passes(&message, b, a);
     }
+}
+
+fn assert_passes(message: &Message, from: &Node, to: &mut Node) {
+    from.send(to.id, message);
+    // A gateway reads a relay's stream only when it is awake anyway.
+    let heard = match (from.id.role, to.id.role, message.lane()) {
+        (Role::Relay, Role::Gateway, Lane::Bulk) => until(|| to.try_recv().map(|(id, it)| (id, number(&it)))),
+        _ => next(to),
+    };
+    assert_eq!(heard, (from.id, number(message)));
 }
 
 /// Sends a message and stops. A node lingers for 200 ms at most, so a stop that the machine held up proves nothing.
