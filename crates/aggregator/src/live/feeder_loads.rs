@@ -3,7 +3,6 @@
 //!
 //! Loads come straight from the gateways, so the marks hold under a stop, and in a region without a controller.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +15,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
+use rustc_hash::FxHashMap;
 
 use crate::live::balancer::HOLD_WINDOWS;
 use crate::live::region_view::RegionView;
@@ -60,7 +60,7 @@ impl Kept {
 /// The part that views share.
 #[derive(Clone, Default)]
 pub struct LastLoads {
-    feeders: Arc<BTreeMap<FeederId, Kept>>,
+    feeders: Arc<FxHashMap<FeederId, Kept>>,
     /// Since when most of the headroom that is heard has followed no command.
     pub idle_since: Option<ClusterTime>,
 }
@@ -70,7 +70,7 @@ pub struct FeederLoads {
     pub last: LastLoads,
     owners: Owners,
     /// When a list was last read, by its first feeder.
-    read: BTreeMap<FeederId, Mono>,
+    read: FxHashMap<FeederId, Mono>,
     weighed: Window,
 }
 

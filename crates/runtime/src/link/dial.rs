@@ -63,7 +63,7 @@ impl Waiting {
 
     fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<Vec<u8>> {
         let (_, message) = self.messages.pop_front_if(|(since, message)| wanted(*since, message.len()))?;
-        self.bytes -= message.capacity() + OVERHEAD;
+        self.bytes -= message.len() + OVERHEAD;
         Some(message)
     }
 }
@@ -86,7 +86,7 @@ impl Queue {
         if message.len() >= LARGE_BYTES && newest.any(|(_, other)| *other == message) {
             return true;
         }
-        waiting.bytes += message.capacity() + OVERHEAD;
+        waiting.bytes += message.len() + OVERHEAD;
         waiting.messages.push_back((Instant::now(), message));
         drop(waiting);
         self.filled.notify_one();

@@ -27,6 +27,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use nordlicht_core::message::encoding;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
 pub use operator::{ask_coordinator, show_token, show_token_to};
@@ -48,6 +49,7 @@ use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker};
 
 /// The largest bulk message, encoded.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+const KEPT_BYTES: usize = 32 << 10;
 const NO_MAP: u64 = u64::MAX;
 
 /// An encoded message for the urgent lane, with its receiver and whether it can wait.
@@ -56,6 +58,8 @@ type Urgent = (NodeId, Vec<u8>, bool);
 thread_local! {
     /// Kept between sends, since growing it anew would copy each datagram again.
     static DATAGRAMS: RefCell<SendBatch> = RefCell::default();
+    /// The same for encoding a message, up to [`KEPT_BYTES`].
+    static ENCODED: RefCell<Vec<u8>> = RefCell::default();
 }
 
 counters!(Counters {
@@ -476,14 +480,15 @@ impl Links {
 }
 
 fn encode(message: &Message) -> Vec<u8> {
-    // Growing would copy it again. A commit is a few large blocks, so measuring that is cheap.
-    let size = match message {
-        Message::Copy(_) => postcard::experimental::serialized_size(message).unwrap_or(0),
-        _ => Lane::URGENT_BYTES,
-    };
-    let mut encoded = Vec::with_capacity(size);
-    nordlicht_core::message::encoding::append(message, &mut encoded);
-    encoded
+    ENCODED.with_borrow_mut(|encoded| {
+        encoded.clear();
+        // A commit is a few large blocks, so measuring it is cheaper than growing into it.
+        if let Message::Copy(_) = message {
+            encoded.reserve_exact(postcard::experimental::serialized_size(message).unwrap_or(0));
+        }
+        encoding::append(message, encoded);
+        if encoded.capacity() > KEPT_BYTES { std::mem::take(encoded) } else { encoded.clone() }
+    })
 }
 
 /// A node's id in a datagram's header or a stream's greeting.
