@@ -175,7 +175,7 @@ mod tests {
         bundler.push(Mono(0), server(1), &readings[..Reading::LEN], &mut send);
         bundler.push_all(Mono(0), server(1), &readings, Reading::LEN, &mut send);
         bundler.push(Mono(0), server(2), &[Kind::Vote as u8; 34], &mut send);
-        bundler.flush(Mono(35_999), &mut send);
+        bundler.flush(Mono(71_999), &mut send);
         assert_eq!(bundler.next_due(), Some(Mono(72_000)));
         bundler.flush(Mono(72_000), &mut send);
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);

@@ -2,13 +2,13 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
-use nordlicht_runtime::{prefetch_at, preload};
+use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
 use nordlicht_wire::{
     Ack, Credit, FeederId, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
 };
 
-use super::summaries::{Ask, MOST_PRELOADED, Table, print};
+use super::summaries::{Ask, Table, print};
 use super::{Intake, SeatState};
 use crate::feeder::Ledger;
 use crate::replication::receipts::{Acks, Receipt, Receipts};
@@ -199,10 +199,6 @@ impl Intake {
     fn visit_seats(&mut self, now: Window) -> Vec<SeatId> {
         let (seat_states, first, next_first) = (&mut self.seat_states[..], self.first, now.minus(1));
         let mut due = Vec::with_capacity(seat_states.len());
-        if seat_states.len() <= self.cells.len().min(MOST_PRELOADED) {
-            self.pace.preload();
-            preload(seat_states);
-        }
         self.pace.decide(|pace| {
             self.stirred.visit(&self.cells, |seat| {
                 prefetch_at(seat_states, seat as usize + SEATS_AHEAD);

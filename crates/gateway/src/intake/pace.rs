@@ -70,10 +70,6 @@ impl Pace {
         self.seats.fill(SeatPace::default());
     }
 
-    pub fn preload(&self) {
-        nordlicht_runtime::preload(&self.seats[..]);
-    }
-
     /// Whether any ack of this commit may wait.
     pub fn holds(&self) -> bool {
         self.holds

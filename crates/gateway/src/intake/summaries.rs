@@ -24,7 +24,7 @@ use crate::feeder::{Entry, Ledger};
 /// past minutes of saved readings, to the lost ones behind them.
 const DUPLICATES_FOR_AN_ACK: u8 = 4;
 /// The tables of more seats would not stay in a core's cache.
-pub const MOST_PRELOADED: usize = 8192;
+const MOST_PRELOADED: usize = 8192;
 /// Of one feeder. The devices of any beyond these send again.
 const MOST_DISPUTES: usize = 1024;
 /// One recall decodes about so many readings for disputes, in a few milliseconds. There is one recall in a tick at most.

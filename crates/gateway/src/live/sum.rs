@@ -8,7 +8,6 @@ use std::ops::Range;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w};
 use nordlicht_core::message::control::Load;
-use nordlicht_runtime::preload;
 use nordlicht_wire::SeatId;
 
 use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
@@ -55,8 +54,6 @@ impl Seats<'_> {
             (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
         let chunks = latest.chunks(SUMMED_AT_ONCE).zip(wanted.chunks(SUMMED_AT_ONCE));
         for (first, (latest, wanted)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
-            preload(wanted);
-            preload(latest);
             let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
             // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
             let mut sifted: Option<Vec<Latest>> = None;
