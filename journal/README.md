@@ -203,5 +203,5 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 ## Bugs
 
-- [What became of each bug](outcomes.md)
+- [Every bug](bugs.md), and [what became of those of 0.3](outcomes.md)
 - [Leads that nobody has followed](leads.md), and [some that were ruled out](leads-ruled-out.md)
