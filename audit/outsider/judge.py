@@ -8,11 +8,16 @@ import duckdb
 
 from .checks.answers import ANSWERS
 from .checks.control import CONTROL
+from .checks.copied import COPIED
 from .checks.power import POWER
 from .checks.running import RUNNING
 from .checks.saved import SAVED
 
-PROMISES = [*SAVED, *ANSWERS, *CONTROL, *POWER, *RUNNING]
+PROMISES = [*SAVED, *ANSWERS, *COPIED, *CONTROL, *POWER, *RUNNING]
+FILES = {
+    "readings": ("last-readings-*", "exported-*", "followed-readings/*/*.parquet", "lake/readings/*/*.parquet"),
+    "windows": ("last-windows-*", "followed-windows/*/*.parquet"),
+}
 FIGURES = {
     "readings": "select count(*) sent, count(acked) acked, count(refused) refused, count(dropped) dropped,"
     " (select count(*) from exported) exported from readings",
@@ -24,6 +29,7 @@ FIGURES = {
     "others": "select (select count(*) from pages) pages, (select count(*) from exports) exports,"
     " (select count(*) from logs) log_pages, (select count(*) from claims) claims,"
     " (select count(*) from roster where w0 > 0 or ended != 'stays') roster_changes",
+    "from ack to follower, ms": "select count(*) n, quantile_disc(ms, 0.99) p99, max(ms) worst from followed_in_calm",
     "commands": "select count(*) received, count_if(applied) applied,"
     " count(distinct (region, epoch)) epochs from commands",
     "step to command, ms": "select failover, noisy, count(distinct (region, t0)) steps, quantile_disc(ms, 0.5) p50,"
@@ -42,10 +48,9 @@ def load(folder: Path) -> duckdb.DuckDBPyConnection:
         r"create table \1 as from read_csv('{dir}/\1-*.csv', auto_detect = false, header = false, columns = \2);",
         (Path(__file__).parent / "schema.sql").read_text(),
     )
-    files = [
-        str(file) for pattern in ("last-readings-*.parquet", "exported-*.parquet") for file in folder.glob(pattern)
-    ]
-    db.execute(text.replace("{dir}", str(folder)).replace("{readings}", str(files)))
+    for name, patterns in FILES.items():
+        text = text.replace(f"{{{name}}}", str([str(file) for it in patterns for file in folder.glob(it)]))
+    db.execute(text.replace("{dir}", str(folder)))
     return db
 
 

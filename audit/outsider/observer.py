@@ -13,7 +13,7 @@ from .disks import Disks, Snapshot
 from .world import CROWDED, FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
 
 TABLES = "measured faults failovers outages orders statuses claims twice leaps roster units troubles steps"
-TABLES += " dispatches limits upsets batching holdings removals"
+TABLES += " dispatches limits upsets batching holdings removals energies"
 NEWCOMERS, TWINS = range(100_000, 100_030), 8
 
 

@@ -21,6 +21,7 @@ from .faults.cuts import (
     pause_site,
 )
 from .faults.devices import churn, enrol_unheard, move, reboot_devices, twin
+from .faults.lake import fill_lake
 from .faults.nodes import calm, flood, kill, pause, remove_gateway, replace_disks, stall, storm
 from .faults.orders import (
     abandoned_resume,
@@ -165,6 +166,12 @@ def final(o: Operator) -> None:
     o.play(given(kill, role="gateway", disk="old"), remove_gateway)
 
 
+def open_files(o: Operator) -> None:
+    """The long power cut closes the hour."""
+    o.play(calm, storm, given(twin, how="live"), given(move, how="twice at once"), reboot_devices)
+    o.play(given(move, how="and revoke them while offline"), given(blackout, leap_s=5400), fill_lake)
+
+
 def late_holder(o: Operator) -> None:
     o.play(calm, *(given(holder_away, disk=disk, leap_s=1300) for disk in ("lost its last 6 s", "empty")))
 
@@ -302,6 +309,7 @@ PLANS = {
         twins,
         backlogs,
         final,
+        open_files,
         late_holder,
         horizon,
         split,

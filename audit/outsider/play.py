@@ -12,6 +12,7 @@ from . import reader
 from .archive import BEHIND_S
 from .cluster import Cluster, Stuck
 from .fleet import drive
+from .follower import Follower
 from .network import AGGREGATORS, IP, NODES
 from .observer import units
 from .operating import Operator
@@ -45,11 +46,12 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
     readers = fork.Process(target=reader.watch, args=(cluster, own, watched))
     threads = [threading.Thread(target=operator.watch_status, args=(node,), daemon=True) for node in AGGREGATORS]
     workers: list[BaseProcess | threading.Thread] = [*drivers, readers, *threads]
+    followers = [Follower(cluster, what, operator.stretches[0][0]) for what in ("readings", "windows")]
     try:
         cluster.start(*NODES)
         cluster.await_status("every process is up", operator.all_up)
         operator.power_up()
-        for worker in workers:
+        for worker in *workers, *followers:
             worker.start()
         operator.background.start()
         operator.settle()
@@ -73,7 +75,10 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
             worker.join()
         assert not any(process.exitcode for process in [*drivers, readers]), "one of my own processes failed"
         read_back(operator)
+        time.sleep(5)  # The followers' last delivery.
     finally:
+        for follower in filter(Follower.is_alive, followers):
+            follower.finish()
         shared.mode.value = STOP
         operator.background.stop()
         cluster.kill(*cluster.running)

@@ -162,19 +162,20 @@ def poll(cluster: Cluster, node: str, devices: list[int], watched: list[int]) ->
             time.sleep(0.4)
 
 
-def export(cluster: Cluster, record: Record, start: int, end: int) -> None:
+def export(cluster: Cluster, record: Record, start: int, end: int, device: int | None = None) -> None:
     name, asked = f"{record.name}.{next(record.numbers)}", now()
-    regions, out = ",".join(map(str, MINE)), f"--out={cluster.folder}/exported-{name}.parquet"
+    whose = ("readings", f"--region={','.join(map(str, MINE))}") if device is None else ("--device", str(device))
+    out = f"--out={cluster.folder}/exported-{name}.parquet"
     try:
-        said = cluster.cli("export", "readings", f"--from={start}", f"--to={end}", f"--region={regions}", out, nice=5)
+        said = cluster.cli("export", *whose, f"--from={start}", f"--to={end}", out, nice=5)
         if ended := re.search(r"Z to (\S+Z) to ", said):  # It leaves out a last window that has not ended, and says so.
             end = max(end - 400, round(datetime.fromisoformat(ended[1]).timestamp() * 1000))
-        record.row("exports", name, asked, now(), start, end)
+        record.row("exports", name, asked, now(), start, end, device)
     except Stuck as stuck:
         cluster.note(str(stuck))
 
 
-def exports(cluster: Cluster) -> None:
+def exports(cluster: Cluster, watched: list[int]) -> None:
     past = Past(cluster, "exports")
     with contextlib.closing(Record(cluster.folder, "exports")) as record:
         for n in itertools.count():
@@ -184,6 +185,8 @@ def exports(cluster: Cluster) -> None:
             if n % 8 == 7:
                 end = past.rng.choice((then, cluster.shared.ms() // 200 * 200))
                 export(cluster, record, end - 3000, end)
+            elif n % 8 == 3:
+                export(cluster, record, max(then - 60_000, past.seconds[0]), then + 1000, past.rng.choice(watched))
             time.sleep(0.4)
 
 
@@ -191,7 +194,7 @@ def watch(cluster: Cluster, devices: list[int], watched: list[int]) -> None:
     os.nice(3)
     jobs = [functools.partial(stream, cluster, node, kind) for node in AGGREGATORS for kind in KINDS]
     jobs += [functools.partial(poll, cluster, node, devices, watched) for node in AGGREGATORS]
-    threads = [threading.Thread(target=job) for job in [*jobs, functools.partial(exports, cluster)]]
+    threads = [threading.Thread(target=job) for job in [*jobs, functools.partial(exports, cluster, watched)]]
     threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
     for thread in threads:
         thread.start()

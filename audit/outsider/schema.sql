@@ -24,7 +24,11 @@ load paged {page: text, feeder: int, ms: bigint, interval_ms: int, mhz: int, sta
 load logs {page: text, asked: bigint, asked_ms: bigint, node: text, region: int, ms0: bigint, ms1: bigint, stale: bool,
     gaps: text};
 load logged {page: text, ms: bigint, epoch: ubigint, seq: ubigint, activation: int, basis: text};
-load exports {page: text, asked: bigint, t: bigint, ms0: bigint, ms1: bigint};
+load exports {page: text, asked: bigint, t: bigint, ms0: bigint, ms1: bigint, only_device: int};
+load deliveries {filename: text, t: bigint};
+load lives {what: text, t0: bigint, t1: bigint};
+load energies {source: text, start: bigint, feeder: int, device: int, drawn_wh: double, fed_in_wh: double,
+    covered_s: double, following_s: double, gap_s: double, gap_cause: text};
 load statuses {asked: bigint, t: bigint, node: text, behind_ms: bigint, losses: text};
 load claims {t: bigint, node: text, feeder: int};
 create table in_files as
@@ -32,9 +36,12 @@ create table in_files as
         region::int as region, epoch_ms(time) as ms, epoch_ms(window_start) // 200 as w, interval_ms,
             frequency_mhz as mhz,
         power_w as watts, list_position(['battery', 'heat_pump', 'charger', 'solar'], class::text) - 1
-            + 4 * following::int + 8 * charge::int + 128 * fault::int + 132 * overruling::int as state, late
+            + 4 * following::int + 8 * charge::int + 128 * fault::int + 132 * overruling::int as state, late,
+        filename
     from read_parquet({readings}, filename = true);
-create table exported as select * exclude (page) from in_files where page = '';
+create table exported as select * exclude (page, filename) from in_files where filename like '{dir}/last-%';
+create table followed as select * exclude (page, filename) from in_files join deliveries using (filename);
+create table in_lake as select * exclude (page, filename) from in_files where filename like '{dir}/lake/%';
 delete from in_files where page = '';
 
 -- What the plan did, and saw on the disks. `measured` is the part of the run in which the fleet was up.
@@ -60,12 +67,14 @@ load twice {t: bigint, feeder: int, span: bigint, readings: bigint};
 load facts {t: bigint, name: text, holds: bool, text: text};
 
 insert into served by name
-    select max(t) as asked, max(t) as t, 'export' as node, 'last' as via, 'feeders' as kind, feeder as id,
+    select if(d.t is null, last_t, 0) as asked, coalesce(d.t, last_t) as t, if(d.t is null, 'export', 'follower') as node,
+        if(d.t is null, 'last', 'followed') as via, 'feeders' as kind, feeder as id,
         epoch_ms(window_start) as window_start, epoch_ms(window_end) as window_end, coverage, partial, stale, revision,
             final,
         frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz,
         nullif(stale_cause, '') as stale_cause, conflicts
-    from '{dir}/last-windows-*.parquet', (select max(t) as t from served) group by all;
+    from read_parquet({windows}, filename = true) left join deliveries d using (filename),
+        (select max(t) as last_t from served);
 
 -- My own sums. `feeder` is where the enrolments' answers put the device in that window, or null.
 create table readings as
@@ -118,6 +127,13 @@ create view compared as
         coalesce(sent_at[sized.revision] <= t, sized.revision = 0) as sent_by_then,
         acked_at[sized.revision + 1] as first_uncounted_ack
     from sized left join sums using (kind, id, window_start, window_end) where id % 4 != 3;
+-- How long after its ack the follower had each reading, if neither it nor a server was in trouble then.
+create view followed_in_calm as
+    select acked as t, device, ms as sampled_ms, (f.t - acked) // 1000 as ms
+    from readings join followed f using (device, ms, mhz, watts)
+    where exists (from lives l where what = 'readings' and acked between l.t0 and l.t1 - 5000000)
+        and not exists (from troubles x where node not similar to '(relay|controller).*'
+            and acked between x.t0 - 5000000 and x.t1 + 3000000);
 
 -- Control, as the devices saw it.
 -- A device that runs late reads its welcomes late, which sets its clock back. So `ms` goes by the foremost clocks.

@@ -154,7 +154,7 @@ ANSWERS = [
         "An export during faults fails, or has every acked reading once and nothing else; with all well, it succeeds",
         f"""select t, page, {VALUES}, 'lacking' as how from (
                select e.t, page, r.* exclude (t) from exports e join counted r on ms >= ms0 and ms < ms1
-                   where acked < asked)
+                   where acked < asked and device = coalesce(only_device, device))
                anti join in_files using (page, {VALUES})
            union all select t, page, {VALUES}, 'not saved' from (from in_files join exports using (page))
                anti join counted using ({VALUES}, feeder)
