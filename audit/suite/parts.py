@@ -32,6 +32,10 @@ def by_exit_code(code: int, _output: str) -> Outcome:
     return {0: Outcome.PASSED, 3: Outcome.VOID}.get(code, Outcome.FAILED)
 
 
+def of_drill(code: int, output: str) -> Outcome:
+    return Outcome.VOID if "did not become steady: the simulator is" in output else by_exit_code(code, output)
+
+
 def of_plan(code: int, output: str) -> Outcome:
     """A plan whose own devices ran late passes without timing the commands."""
     return Outcome.FAILED if code else Outcome.VOID if "\nuntried on-time" in output else Outcome.PASSED
@@ -54,6 +58,8 @@ class Step:
 
     words: Sequence[str | Path]
     verdict: Verdict = by_exit_code
+    reads: str = "."
+    """What the part's first step must have left. Without it, this step is skipped unless the first has passed."""
 
 
 @dataclass(frozen=True)
@@ -72,7 +78,8 @@ def python(*words: str | Path) -> list[str | Path]:
 
 
 def audits() -> list[Step]:
-    return [Step(python(AUDIT / "check", *option, "drill")) for option in ((), ("--self-test",))]
+    lines = (python(AUDIT / "check", *option, "drill") for option in ((), ("--self-test",)))
+    return [Step(words, reads="drill/record/run.json") for words in lines]
 
 
 def drill(binary: Path, name: str, file: Path) -> Part:
@@ -84,7 +91,7 @@ def drill(binary: Path, name: str, file: Path) -> Part:
     if "under .ci/with-archive" in text:
         words.insert(0, WITH_ARCHIVE)
     demanded = re.search(r"(?m)^# Its verdict must begin: (.*)", text)
-    steps = [Step(words, beginning_with(demanded[1]))] if demanded else [Step(words), *audits()]
+    steps = [Step(words, beginning_with(demanded[1]))] if demanded else [Step(words, of_drill), *audits()]
     return Part(name, cores, (scenario["duration_s"] + 20) / 60, steps)
 
 
@@ -94,7 +101,7 @@ def drills(binary: Path) -> Iterator[Part]:
         yield from (drill(binary, f"{group}/{file.stem}", file) for file in sorted((ROOT / folder).glob("*.toml")))
     for seed in SEEDS:
         line = f'"$0" scenario --seed {seed} > drawn.toml && "$0" drill drawn.toml --out drill'
-        yield Part(f"random/{seed}", 2, 1, [Step(["sh", "-c", line, binary]), *audits()])
+        yield Part(f"random/{seed}", 2, 1, [Step(["sh", "-c", line, binary], of_drill), *audits()])
 
 
 def plans(binary: Path) -> Iterator[Part]:

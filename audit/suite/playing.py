@@ -17,7 +17,7 @@ from .results import Result
 
 HUNG = 4
 """A step is ended after so many times its part's minutes, and five more."""
-FINDING = re.compile(r"(?m)^(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time) .*")
+FINDING = re.compile(r"(?m)^(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:) .*")
 
 
 def ticks(cores: list[int]) -> tuple[int, int, int]:
@@ -63,7 +63,10 @@ def play(part: Part, cores: list[int], out: Path) -> Result:
     (folder := home / "files").mkdir(parents=True)
     began, before = time.monotonic(), ticks(cores)
     limit_s = (HUNG * part.minutes + 5) * 60
-    ends = [run(step, cores, folder, home / f"step-{n}.txt", limit_s) for n, step in enumerate(part.steps, 1)]
+    ends: list[tuple[Outcome, str]] = []
+    for number, step in enumerate(part.steps, 1):
+        if (folder / step.reads).exists() or ends[0][0] == Outcome.PASSED:
+            ends.append(run(step, cores, folder, home / f"step-{number}.txt", limit_s))
     busy, stolen, total = (new - old for new, old in zip(ticks(cores), before, strict=True))
     worst = max((outcome for outcome, _ in ends), key=list(Outcome).index)
     if worst != Outcome.FAILED:
