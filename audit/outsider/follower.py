@@ -30,7 +30,7 @@ class Follower(threading.Thread):
             began = now()
             self.live(began + round(self.rng.uniform(0, self.rng.choice(LIVES_S)) * SECOND))
             lives.append((self.what, began, now()))
-        for table, rows in ("lives", lives), ("deliveries", self.appeared.items()):
+        for table, rows in ("lives", lives), ("arrivals", self.appeared.items()):
             with (self.c.folder / f"{table}-{self.what}.csv").open("w") as file:
                 csv.writer(file).writerows(rows)
         gaps = [line for file in self.out.glob("gaps.csv") for line in file.read_text().splitlines()[1:]]

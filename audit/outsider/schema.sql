@@ -25,7 +25,7 @@ load logs {page: text, asked: bigint, asked_ms: bigint, node: text, region: int,
     gaps: text};
 load logged {page: text, ms: bigint, epoch: ubigint, seq: ubigint, activation: int, basis: text};
 load exports {page: text, asked: bigint, t: bigint, ms0: bigint, ms1: bigint, only_device: int};
-load deliveries {filename: text, t: bigint};
+load arrivals {filename: text, t: bigint};
 load lives {what: text, t0: bigint, t1: bigint};
 load energies {source: text, start: bigint, feeder: int, device: int, drawn_wh: double, fed_in_wh: double,
     covered_s: double, following_s: double, gap_s: double, gap_cause: text};
@@ -40,7 +40,7 @@ create table in_files as
         filename
     from read_parquet({readings}, filename = true);
 create table exported as select * exclude (page, filename) from in_files where filename like '{dir}/last-%';
-create table followed as select * exclude (page, filename) from in_files join deliveries using (filename);
+create table followed as select * exclude (page, filename) from in_files join arrivals using (filename);
 create table in_lake as select * exclude (page, filename) from in_files where filename like '{dir}/lake/%';
 delete from in_files where page = '';
 
@@ -73,7 +73,7 @@ insert into served by name
             final,
         frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz,
         nullif(stale_cause, '') as stale_cause, conflicts
-    from read_parquet({windows}, filename = true) left join deliveries d using (filename),
+    from read_parquet({windows}, filename = true) left join arrivals d using (filename),
         (select max(t) as last_t from served);
 
 -- My own sums. `feeder` is where the enrolments' answers put the device in that window, or null.
