@@ -24,8 +24,8 @@ FIGURES = {
     "aggregates": "select count(*) served, count_if(partial) partial, count_if(devices * 10 = enrolled * 9) at_90,"
     " count_if(stale) stale, count_if(final) final,"
     " max(revision) filter (id = 3 and kind = 'regions') background from served",
-    "from asking to reading, ms": "select via, max(t - asked) // 1000 most from served where via != 'last'"
-    " group by all order by all",
+    "from asking to reading, ms": "select via, max(t - asked) // 1000 most from served"
+    " where via not in ('last', 'followed') group by all order by all",
     "others": "select (select count(*) from pages) pages, (select count(*) from exports) exports,"
     " (select count(*) from logs) log_pages, (select count(*) from claims) claims,"
     " (select count(*) from roster where w0 > 0 or ended != 'stays') roster_changes",

@@ -114,8 +114,8 @@ def plans(binary: Path) -> Iterator[Part]:
 def upgrades(binary: Path, old: Path | None, old_firmware: Path | None) -> Iterator[Part]:
     lacks = "" if old and old_firmware else "it needs --old and --old-firmware"
     upgrade = python(AUDIT / "upgrade", str(old), str(old_firmware), binary, "cluster")
-    yield Part("release/upgrade", 1, 17, [Step(upgrade)], lacks)
-    yield Part("release/upgrade-archived", 1, 17, [Step([WITH_ARCHIVE, *upgrade])], lacks)
+    yield Part("release/upgrade", 2, 20, [Step(upgrade)], lacks)
+    yield Part("release/upgrade-archived", 2, 20, [Step([WITH_ARCHIVE, *upgrade])], lacks)
     yield Part("release/roll", 8, 7, [Step(python(AUDIT / "roll", str(old), binary, "roll"))], lacks)
 
 

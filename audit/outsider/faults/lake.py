@@ -24,7 +24,7 @@ def fill_lake(o: Operator) -> None:
         with (o.c.folder / "lake.log").open("a") as log:
             command = [str(o.c.binary), *words, f"--dir={o.c.dir}"]
             process = subprocess.Popen(command, stdout=log, stderr=log, env=o.c.environment())
-        time.sleep(rng.uniform(0, 1.5))
+        time.sleep(rng.uniform(0, 2.5))
         process.kill()
         o.c.fact("lake", process.wait() != 1, f"a run that was to be killed exited with {process.returncode}")
 
