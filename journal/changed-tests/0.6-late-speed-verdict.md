@@ -9,3 +9,23 @@ A second reader, who wrote none of the product's code, read these. It follows [t
 | "Wait for patient devices' complaints before a restarted relay counts" | Accepted. The product waits longer, and the case that found the bug is unchanged. The unit test goes by the constant, so only that case ties the wait to the firmware's pace |
 | The outside check's plan `backlogs` | **Weaker than it said.** It silenced "most devices of a large feeder", but took only the spare ones, an eighth. So a backlog had about 600 readings. Now all of the feeder's devices go unacked, which makes it about 5,000. The reader made that change, and nobody else has read it |
 | The scenarios `backlog-amid-cuts` and `backlog-amid-deaths` | Accepted. They are new, and lower no limit |
+| "Wait for a killed node's last thread and for the regions' marks in two tests" | Accepted. Each waits for the state that it then asserts, with the same figures |
+| "Show a void drill's steps over the simulator's punctual threads" | Accepted. The limit of 5 ms has only moved, and the verdict and the exit code can't change. The line says that it is no pass. It leaves out late threads' answers but not their votes, which errs on the slow side |
+| "Count a restarted relay once its devices have confirmed its welcomes" | Accepted. The unit test has more cases than before, and the relay's model now pays for each prompt. The outside check's devices now heed prompts, as the protocol has asked since 0.5 |
+| "Command regions of slow meters without votes" | Accepted. The simulation no longer demands that a device without a frequency checks its commands, and only the new seeds have such devices. It gains two demands for all seeds: the exact mean, and a fresh reading behind each command without an estimate |
+| The coordinators' split into three crates | Accepted. The recorded schema is the same but for the crates' names, and both new crates are recorded. The property of peers' messages has moved with its type |
+| The archive's tests of uploads | Accepted. One that expects a failure has a sixth of the patience, and still demands it |
+
+## The simulator's three short loops
+
+These are the commits from "Take a round's samples in three short loops" to "Say why a tick is rounded up by hand". The simulator's and the record's changes were read whole, and the device's in part.
+
+**Nothing is kinder.** Each reading still draws its own delay and loss from its sample's time, and joins a bundle only once it has arrived. Meters, floods and the limit on lag are untouched. Lag is still counted for every sample.
+
+| Change | Verdict |
+|---|---|
+| A tick of time 0 is now 0, not 1 | The same. The one caller that can pass 0 keeps its tick |
+| A concentrator learns a moved seat when the frame is sent, not when it arrives | The same, since no ack can come sooner |
+| A device's backlog holds at most 30,000 readings | The horizon has 24,000 at the shortest interval |
+| The count of acked readings is that of their histogram | The same readings enter both |
+| The test of a stall no longer expects to fail | Stricter: it plays six stalls, not one |
