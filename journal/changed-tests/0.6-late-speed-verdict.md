@@ -29,3 +29,10 @@ These are the commits from "Take a round's samples in three short loops" to "Say
 | A device's backlog holds at most 30,000 readings | The horizon has 24,000 at the shortest interval |
 | The count of acked readings is that of their histogram | The same readings enter both |
 | The test of a stall no longer expects to fail | Stricter: it plays six stalls, not one |
+
+## The gateway's live path
+
+| Change | Verdict |
+|---|---|
+| "Let a concentrator bundle readings for 72 ms" | Accepted as a change of the product, whose constant the simulator shares. Devices still send at their samples, and the wait is in the acks' and windows' figures. It also halves the simulator's sweeps and datagrams, so a part of that gain is not the simulator's own. Concentrators of 0.5.1 keep their 36 ms, and cost a gateway more |
+| The links' test polls for a relay's bulk messages to a gateway | Accepted, since the gateway is no longer meant to wake for those. No test bounds how long they may wait |
