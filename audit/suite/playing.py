@@ -17,7 +17,9 @@ from .results import Result
 
 HUNG = 4
 """A step is ended after so many times its part's minutes, and five more."""
-FINDING = re.compile(r"(?m)^(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:) .*")
+FINDING = re.compile(
+    r"(?m)^(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:) .*"
+)
 
 
 def ticks(cores: list[int]) -> tuple[int, int, int]:
