@@ -4,24 +4,22 @@ use std::env;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode};
-use std::rc::Rc;
 
 use anyhow::Result;
 use nix::sys::prctl;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nordlicht_runtime::files::folder_of;
 use nordlicht_runtime::{eprintln, println, start_logging};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::LocalSet;
 
 use crate::config::{self, Address, Appliance, Link, Linked};
-use crate::driver::Agent;
-use crate::{mqtt, sunspec};
+use crate::crew::{self, Hosts};
+use crate::{mqtt, ocpp, sunspec};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make devices of a home's appliances, over SunSpec Modbus or MQTT
+    /// Make devices of a home's appliances, over SunSpec Modbus, MQTT or OCPP
     Agent(Options),
 }
 
@@ -48,22 +46,22 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         drop_huge_pages();
         let Self::Agent(options) = self;
-        let appliances = match options.sunspec {
+        let (appliances, door) = match options.sunspec {
             Some(address) => {
                 let appliance = Appliance { keys: options.keys.unwrap_or_default(), ..Appliance::default() };
-                vec![Linked(appliance, Link::Sunspec(sunspec::Config::at(address)))]
+                (vec![Linked(appliance, Link::Sunspec(sunspec::Config::at(address)))], None)
             }
             None => config::load(&options.config.expect("clap requires one of the two"))?,
         };
         // Each appliance takes four files or five.
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = crew::runtime()?;
         if options.probe {
             return LocalSet::new().block_on(&runtime, probe(appliances));
         }
         start_logging();
-        LocalSet::new().block_on(&runtime, serve(appliances, options.state.as_deref()))?;
+        LocalSet::new().block_on(&runtime, serve(appliances, door, options.state.as_deref()))?;
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -81,11 +79,14 @@ fn drop_huge_pages() {
 }
 
 async fn probe(appliances: Vec<Linked>) -> Result<ExitCode> {
+    let mut hosts = Hosts::default();
     let probes = Vec::from_iter(appliances.into_iter().map(|Linked(_, link)| {
+        let host = hosts.of(&link);
         tokio::task::spawn_local(async move {
             match link {
-                Link::Sunspec(config) => sunspec::probe(&config).await,
+                Link::Sunspec(config) => sunspec::probe(&config, &host).await,
                 Link::Mqtt(config) => mqtt::probe(&config).await,
+                Link::Ocpp(config) => Ok(config.probe()),
             }
         })
     }));
@@ -103,20 +104,20 @@ async fn probe(appliances: Vec<Linked>) -> Result<ExitCode> {
 }
 
 /// Ends at a signal or at the first failure, once every appliance is released.
-async fn serve(appliances: Vec<Linked>, state: Option<&Path>) -> Result<()> {
+async fn serve(appliances: Vec<Linked>, door: Option<ocpp::Door>, state: Option<&Path>) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let ((end, ending), mut agents) = (watch::channel(()), JoinSet::new());
-    let signatures = Rc::default();
-    for Linked(appliance, link) in appliances {
-        let agent =
-            Agent::boot(&appliance, state.unwrap_or(folder_of(&appliance.keys)), Rc::clone(&signatures))?;
-        agents.spawn_local(agent.run(link, ending.clone()));
+    let (end, mut ending) = watch::channel(());
+    let chargers = Vec::from_iter(appliances.iter().filter_map(|Linked(_, link)| match link {
+        Link::Ocpp(config) => Some(config.clone()),
+        _ => None,
+    }));
+    door.map_or(Ok(()), |door| door.open(chargers.into_iter()))?;
+    let crews = crew::start(appliances, state, &end)?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        _ = ending.changed() => {}
     }
-    let first = tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
-        Some(outcome) = agents.join_next() => outcome?,
-    };
-    drop(end);
-    first.and(agents.join_all().await.into_iter().collect())
+    end.send_replace(());
+    crews.join_all().await.into_iter().collect()
 }

@@ -3,13 +3,14 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use nordlicht_runtime::files::{Source, folder_of};
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{mqtt, sunspec};
+use crate::{mqtt, ocpp, sunspec};
 
 /// A number from `MIN` to `MAX`.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -68,15 +69,24 @@ impl fmt::Display for Address {
 pub enum Link {
     Sunspec(sunspec::Config),
     Mqtt(Box<mqtt::Config>),
+    Ocpp(Arc<ocpp::Config>),
 }
 
 impl Link {
+    /// Inverters at one address may have to share a connection.
+    pub fn shared_address(&self) -> Option<String> {
+        if let Self::Sunspec(config) = self { Some(config.address.to_string()) } else { None }
+    }
+
     /// Refuses a second link to the same appliance.
-    fn place_beside(&mut self, other: &Self) -> Result<(), &'static str> {
+    fn place_beside(&self, other: &Self) -> Result<(), &'static str> {
         match (self, other) {
             (Self::Sunspec(own), Self::Sunspec(other)) => own.place_beside(other),
             (Self::Mqtt(own), Self::Mqtt(other)) if own.overlaps(other) => {
                 Err("an appliance above has the same `power` or `setpoint`, so it would count twice")
+            }
+            (Self::Ocpp(own), Self::Ocpp(other)) if own.overlaps(other) => {
+                Err("an appliance above has the same `id`; only one connector of a charger can be a device")
             }
             _ => Ok(()),
         }
@@ -88,14 +98,14 @@ impl Link {
 pub struct Appliance {
     pub keys: PathBuf,
     /// It is always over 100, so the cluster counts every such device as slow.
-    #[serde(default)]
-    pub delay_ms: Within<200, 60_000, 2000>,
+    pub delay_ms: Option<Within<200, 60_000, 2000>>,
     #[serde(default)]
     pub reserve_percent: Within<4, 95, 10>,
     #[serde(default)]
     pub ceiling_percent: Within<5, 100, 100>,
     pub sunspec: Option<sunspec::Config>,
     pub mqtt: Option<Box<mqtt::Config>>,
+    pub ocpp: Option<Arc<ocpp::Config>>,
 }
 
 /// An appliance, with its one link taken out.
@@ -105,33 +115,45 @@ impl TryFrom<Appliance> for Linked {
     type Error = &'static str;
 
     fn try_from(mut appliance: Appliance) -> Result<Self, Self::Error> {
-        match (appliance.sunspec.take(), appliance.mqtt.take()) {
-            (Some(config), None) => Ok(Self(appliance, Link::Sunspec(config))),
-            (None, Some(config)) => config.check().map(|()| Self(appliance, Link::Mqtt(config))),
-            _ => Err("an appliance needs either `sunspec` or `mqtt`"),
+        match (appliance.sunspec.take(), appliance.mqtt.take(), appliance.ocpp.take()) {
+            (Some(config), None, None) => Ok(Self(appliance, Link::Sunspec(config))),
+            (None, Some(config), None) => config.check().map(|()| Self(appliance, Link::Mqtt(config))),
+            (None, None, Some(config)) => {
+                appliance.delay_ms.get_or_insert(Within(ocpp::DELAY_MS));
+                config.check().map(|()| Self(appliance, Link::Ocpp(config)))
+            }
+            _ => Err("an appliance needs either `sunspec`, `mqtt` or `ocpp`"),
         }
     }
 }
 
-pub fn load(path: &Path) -> Result<Vec<Linked>> {
+/// Also returns the port for chargers, if the file has one.
+pub fn load(path: &Path) -> Result<(Vec<Linked>, Option<ocpp::Door>)> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct File {
         #[serde(default)]
         appliance: Vec<Spanned<Appliance>>,
+        ocpp: Option<ocpp::Door>,
     }
     let source = Source::read(path)?;
-    let File { appliance: all } = source.parse()?;
+    let File { appliance: all, ocpp: mut door } = source.parse()?;
+    door.iter_mut().for_each(|it| it.place_in(folder_of(path)));
     ensure!(!all.is_empty(), "{} has no [[appliance]]", path.display());
     let mut linked = Vec::<Linked>::new();
     for table in all {
         let (span, mut appliance) = (table.span(), table.into_inner());
         appliance.keys = folder_of(path).join(&appliance.keys);
+        if appliance.ocpp.is_some() && door.is_none() {
+            return Err(
+                source.error(Some(span), "a charger needs a table [ocpp], with the address to `listen` on")
+            );
+        }
         let checked = Linked::try_from(appliance)
-            .and_then(|mut new| linked.iter().try_for_each(|it| new.1.place_beside(&it.1)).map(|()| new));
+            .and_then(|new| linked.iter().try_for_each(|it| new.1.place_beside(&it.1)).map(|()| new));
         linked.push(checked.map_err(|cause| source.error(Some(span), cause))?);
     }
-    Ok(linked)
+    Ok((linked, door))
 }
 
 #[cfg(test)]
@@ -141,7 +163,7 @@ mod tests {
     fn parse(text: &str) -> Result<Vec<Linked>> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, text)?;
-        load(file.path())
+        Ok(load(file.path())?.0)
     }
 
     #[test]
@@ -151,6 +173,10 @@ mod tests {
             .find_map(|it| it.strip_prefix("toml"));
         let all = parse(example.unwrap()).unwrap();
         assert!(matches!(all[..], [Linked(_, Link::Sunspec(_)), Linked(_, Link::Mqtt(_))]));
+        let example = include_str!("../../../docs/integrate/ocpp.md")
+            .split("```")
+            .find_map(|it| it.strip_prefix("toml"));
+        assert!(matches!(parse(example.unwrap()).unwrap()[..], [Linked(_, Link::Ocpp(_))]));
     }
 
     #[test]
@@ -160,6 +186,11 @@ mod tests {
             (
                 "sunspec.address = 'a:1'\n[[appliance]]\nkeys = 'b'\nsunspec.address = 'A:1'",
                 ":4: an appliance above",
+            ),
+            ("ocpp = { id = 'a', password = '0123456789abcdef' }", ":1: a charger needs a table [ocpp]"),
+            (
+                "ocpp = { id = 'a', password = 'short' }\n[ocpp]\nlisten = '[::1]:1'",
+                ":1: a charger's `password` needs",
             ),
             ("delay_ms = 50", ":3: write a number from 200 to 60000, not 50"),
             ("sunspec.address = 'inverter'", ":3: write a host and a port"),

@@ -16,11 +16,11 @@ use tracing::{Instrument, debug, info, warn};
 use crate::config::{Appliance, Link};
 use crate::flash::{Flash, Keys, Saved};
 use crate::follower::Follower;
-use crate::port::{self, Plug, Port, Setpoint};
-use crate::signatures::Signatures;
+use crate::port::{self, Cadence, Plug, Port, Setpoint};
+use crate::signatures::has_signed;
 use crate::sunspec::{Record, Tenancy};
 use crate::uplink::Uplink;
-use crate::{mqtt, ms_between, now, sunspec};
+use crate::{mqtt, ms_between, now, ocpp, sunspec};
 
 const RECONNECT: Duration = Duration::from_secs(1);
 /// A link that keeps failing in one way is logged this often.
@@ -31,7 +31,6 @@ struct Firmware {
     uplink: Uplink,
     keys: Keys,
     command_keys: CommandKeys,
-    signatures: Rc<Signatures>,
     saved: Saved,
     follower: Follower,
     verdict: Option<Result<(), Refusal>>,
@@ -67,7 +66,7 @@ impl Host for Firmware {
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {
-        self.command_keys.has_signer(|key| self.signatures.has_signed(key, command))
+        self.command_keys.has_signer(|key| has_signed(key, command))
     }
 
     fn key_list(&self) -> u16 {
@@ -109,17 +108,16 @@ pub struct Agent {
 
 impl Agent {
     /// Does all that can fail at a start, and sends nothing.
-    pub fn boot(appliance: &Appliance, state: &path::Path, signatures: Rc<Signatures>) -> Result<Self> {
+    pub fn boot(appliance: &Appliance, state: &path::Path) -> Result<Self> {
         let keys = Keys::load(&appliance.keys)?;
         let flash = Flash::boot(state, &keys, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())?;
         let firmware = Firmware {
             uplink: Uplink::open(&keys)?,
             command_keys: keys.command_keys(&flash.saved().key_list).context("the state is damaged")?,
             keys,
-            signatures,
             saved: flash.saved().clone(),
             follower: Follower::new(
-                appliance.delay_ms.0,
+                appliance.delay_ms.unwrap_or_default().0,
                 [appliance.reserve_percent.0, appliance.ceiling_percent.0],
             ),
             verdict: None,
@@ -128,11 +126,18 @@ impl Agent {
     }
 
     /// Runs until `ending` changes or the state can't be saved. Then it releases the appliance.
-    pub async fn run(mut self, link: Link, ending: watch::Receiver<()>) -> Result<()> {
-        let ((plug, port), id) = (port::pair(), self.firmware.keys.id);
+    pub async fn run(
+        mut self,
+        link: Link,
+        host: Rc<sunspec::Host>,
+        ending: watch::Receiver<()>,
+    ) -> Result<()> {
+        let cadence = if let Link::Ocpp(config) = &link { config.cadence() } else { Cadence::BRISK };
+        let ((plug, port), id) = (port::pair(cadence), self.firmware.keys.id);
         let tenancy = std::mem::take(&mut self.tenancy);
-        let both =
-            async { tokio::join!(self.run_device(plug, ending), run_link(&link, id, tenancy, port)).0 };
+        let both = async {
+            tokio::join!(self.run_device(plug, ending), run_link(&link, &host, id, tenancy, port)).0
+        };
         both.instrument(tracing::error_span!("device", id)).await
     }
 
@@ -159,7 +164,12 @@ impl Agent {
                         host.follower.on_refresh(refresh);
                     }
                 }
-                () = sleep(wait) => device.wake(now(), host),
+                () = sleep(wait) => {
+                    if host.follower.needs_vouching(now()) {
+                        device.vouch(now());
+                    }
+                    device.wake(now(), host);
+                }
                 _ = ending.changed() => return Ok(()),
             }
             let now = now();
@@ -187,12 +197,13 @@ impl Agent {
     }
 }
 
-async fn run_link(link: &Link, id: u32, mut tenancy: Tenancy, mut port: Port) {
+async fn run_link(link: &Link, host: &sunspec::Host, id: u32, mut tenancy: Tenancy, mut port: Port) {
     let (mut warned, mut gathered) = ((String::new(), now()), mqtt::Gathered::default());
     while !port.is_closed() {
         let outcome = match link {
-            Link::Sunspec(config) => sunspec::serve(config, &mut tenancy, &mut port).await,
+            Link::Sunspec(config) => sunspec::serve(config, host, &mut tenancy, &mut port).await,
             Link::Mqtt(config) => mqtt::serve(config, id, &mut gathered, &mut port).await,
+            Link::Ocpp(config) => ocpp::serve(config, &mut port).await,
         };
         let Err(cause) = outcome.map_err(|error| format!("{error:#}")) else { return };
         if cause != warned.0 || ms_between(warned.1, now()) >= REPEAT_WARNING_MS {

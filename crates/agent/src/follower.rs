@@ -13,6 +13,10 @@ use crate::sample::{Ratings, Sample};
 const UNEVEN_MS: u64 = 60_000;
 /// A sample waits for the next slot, and a little longer if the wake is late. Then it would be dated wrongly.
 const FRESH_MS: u64 = WINDOW_MS + 50;
+/// An appliance that [only caps](Ratings::only_caps) is steered through two of its usual gaps, within these bounds.
+const CAPPED_GAP_MS: [u64; 2] = [10_000, 75_000];
+/// An order that changes by more outdates a value that is seldom renewed.
+const MOVE_W: f64 = 200.0;
 /// From here a reading's charge is 15 fifteenths, which gateways take for full.
 const FULL_PERCENT: f64 = 14.5 / 0.15;
 
@@ -31,6 +35,8 @@ pub struct Follower {
     /// The end of the last gap that was too long for a [`Meter::Slow`].
     long_gap: Option<DeviceTime>,
     baseline: Baseline,
+    /// When the watts that it is to give last moved, and whereto.
+    moved: Option<(DeviceTime, f64)>,
 }
 
 impl Follower {
@@ -46,16 +52,20 @@ impl Follower {
             abstains: true,
             long_gap: None,
             baseline: Baseline::new(delay_ms),
+            moved: None,
         }
     }
 
     pub fn on_refresh(&mut self, refresh: Refresh) {
         self.values = refresh.sample.values();
+        if self.only_caps() && self.last.as_ref().is_some_and(|it| it.spell != refresh.spell) {
+            self.baseline.watts = None;
+        }
         if self.values.is_none() {
             return;
         }
         let gap_ms = self.last.as_ref().map_or(0, |last| ms_between(last.at, refresh.at));
-        if gap_ms > LONGEST_GAP_MS {
+        if gap_ms > self.longest_gap_ms() {
             self.baseline.watts = None;
         }
         self.baseline.on_refresh(&refresh);
@@ -66,12 +76,36 @@ impl Follower {
         self.previous = self.last.replace(refresh).map(|it| it.at);
     }
 
+    fn only_caps(&self) -> bool {
+        self.last.as_ref().is_some_and(|it| it.sample.ratings.as_ref().is_ok_and(|it| it.only_caps))
+    }
+
+    /// For how long it is steered without a new value.
+    fn longest_gap_ms(&self) -> u64 {
+        let [least_ms, most_ms] = CAPPED_GAP_MS;
+        if self.only_caps() {
+            (2 * self.rhythm.overdue_ms()).clamp(least_ms, most_ms)
+        } else {
+            LONGEST_GAP_MS
+        }
+    }
+
+    /// Whether it can be steered, though the cluster has no new reading to show that.
+    pub fn needs_vouching(&self, now: DeviceTime) -> bool {
+        self.last.as_ref().is_some_and(|it| ms_between(it.at, now) > LONGEST_GAP_MS)
+            && self.ratings(now).is_ok()
+    }
+
     /// Each refresh gives one new reading at most, and carried ones until the next is overdue.
     pub fn take_reading(&mut self, now: DeviceTime) -> Option<Values> {
-        let age_ms = ms_between(self.last.as_ref()?.at, now);
+        let measured = self.last.as_ref()?.at;
+        let age_ms = ms_between(measured, now);
         let values = self.values.replace(self.values?.carried())?;
         if values.is_carried || age_ms > FRESH_MS {
-            return (age_ms < self.rhythm.overdue_ms()).then_some(values.carried());
+            // The cluster allows for a value that lags its order by that much, and would take an older one for a miss.
+            let lags = age_ms > Meter::Slower.gap_ms()
+                && self.moved.is_some_and(|(at, _)| ms_between(at, measured) < 2 * u64::from(self.delay_ms));
+            return (age_ms < self.rhythm.overdue_ms() && !lags).then_some(values.carried());
         }
         self.abstains = !self.may_vote(now);
         Some(values)
@@ -118,11 +152,15 @@ impl Follower {
     }
 
     fn takes_setpoints(&self, now: DeviceTime) -> Result<Ratings, &str> {
-        let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= LONGEST_GAP_MS);
+        let longest_gap_ms = self.longest_gap_ms();
+        let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= longest_gap_ms);
         let Refresh { sample, at, .. } = last.ok_or("it gives no new, valid values")?;
         let mut ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
         // Solar power may be held or cut, but nothing says that there is more of it.
         ratings.feed_w = ratings.feed_w.max(ratings.own_feed_w.min(-self.baseline.watts.unwrap_or(0.0)));
+        if ratings.only_caps {
+            ratings.draw_w = self.baseline.watts.unwrap_or(0.0);
+        }
         let is_beyond = |[least_w, most_w]: [f64; 2]| {
             self.baseline.watts.is_some_and(|it| (it - it.clamp(least_w, most_w)).abs() > ratings.room_w())
         };
@@ -130,10 +168,16 @@ impl Follower {
             Err("it moved against its setpoint; check the signs of both, and restart the agent")
         } else if sample.has_fault {
             Err("it reports a fault")
-        } else if self.previous.is_some_and(|previous| ms_between(previous, *at) > LONGEST_GAP_MS) {
-            Err("its values come over 2.5 s apart")
+        } else if self.previous.is_some_and(|previous| ms_between(previous, *at) > longest_gap_ms) {
+            Err(if ratings.only_caps {
+                "its values come too seldom"
+            } else {
+                "its values come over 2.5 s apart"
+            })
         } else if self.baseline.watts.is_none() || self.previous.is_none() {
             Err("its baseline is not known yet")
+        } else if ratings.only_caps && ratings.draw_w <= -ratings.feed_w {
+            Err("it draws no more than its minimum current")
         } else if is_beyond([-ratings.feed_w, ratings.draw_w]) {
             Err("its own power is beyond its ratings")
         } else if is_beyond(self.span_w(sample, &ratings)) {
@@ -186,6 +230,10 @@ impl Follower {
             (f64::from(claim.baseline_w) + asked_w).clamp(least_w, most_w)
         });
         self.baseline.on_steered(now, setpoint_w);
+        let given_w = setpoint_w.map_or(0.0, |watts| f64::from(claim.baseline_w) - watts);
+        if (given_w - self.moved.map_or(0.0, |it| it.1)).abs() > MOVE_W {
+            self.moved = Some((now, given_w));
+        }
         setpoint_w
     }
 }
@@ -207,7 +255,7 @@ mod tests {
             has_fault: false,
             ratings: Ok(Ratings::new(3000.0, 4000.0, Some(10_000.0))),
         };
-        Refresh { sample, at: at(ms), released: released_ms.map(at) }
+        Refresh { sample, at: at(ms), released: released_ms.map(at), spell: 0 }
     }
 
     /// It draws 500 W at 4 s.
@@ -310,6 +358,42 @@ mod tests {
         let claim = follower.claim(at(5000));
         assert_eq!([claim.up_w, claim.down_w], [0; 2]);
         assert_eq!([0, 1000].map(|it| follower.steer(at(5000), it)), [None, Some(500.0)]);
+    }
+
+    /// It has drawn 11 kW until 100 s, by a value every 20 s.
+    fn charger() -> (Follower, Refresh) {
+        let (mut follower, mut last) = (Follower::new(1000, [10, 100]), refresh(0, 11_000.0, 0.0, Some(0)));
+        (last.sample.class, last.sample.ratings) = (Class::Charger, Ok(Ratings::of_cap(4000.0, 11_000.0)));
+        for second in (0..=100).step_by(20) {
+            last.at = at(second * 1000);
+            follower.on_refresh(last.clone());
+        }
+        (follower, last)
+    }
+
+    #[test]
+    fn a_charger_is_capped_between_its_values_and_no_lower_than_its_minimum() {
+        let (mut follower, mut last) = charger();
+        let claim = follower.claim(at(119_000));
+        assert_eq!(([claim.up_w, claim.down_w], follower.needs_vouching(at(119_000))), ([7000, 0], true));
+        assert_eq!(
+            [-1000, 500, 1000].map(|it| follower.steer(at(119_000), it)),
+            [None, Some(7500.0), Some(4000.0)]
+        );
+        assert_eq!((follower.steer(at(151_000), 1000), follower.needs_vouching(at(151_000))), (None, false));
+        (last.spell, last.sample.power_w) = (1, f64::NAN);
+        follower.on_refresh(last);
+        assert_eq!(follower.steer(at(119_000), 1000), None, "its link has failed, or its car has gone");
+    }
+
+    #[test]
+    fn a_value_from_before_an_order_is_carried_only_briefly() {
+        for (activation, is_carried) in [(0, true), (1000, false)] {
+            let (mut follower, _) = charger();
+            follower.steer(at(101_000), activation);
+            let taken = [102_000, 103_000].map(|ms| follower.take_reading(at(ms)).is_some());
+            assert_eq!(taken, [true, is_carried]);
+        }
     }
 
     #[test]

@@ -10,10 +10,21 @@ use crate::{ms_between, now};
 
 /// The device checks each order against its meter, so it takes none while that is silent for longer.
 pub const LONGEST_GAP_MS: u64 = 2500;
-/// A setpoint is written again this often, which restarts the appliance's timer.
-const RENEW_US: u64 = 1_000_000;
-/// A smaller change waits for the next renewal.
-const LEAST_CHANGE_W: f64 = 50.0;
+
+/// How often an appliance is written to. A release never waits.
+#[derive(Clone, Copy)]
+pub struct Cadence {
+    /// A setpoint is written again this often, which restarts the appliance's timer.
+    pub renew_ms: u64,
+    /// No two setpoints are closer together.
+    pub apart_ms: u64,
+    /// A smaller change waits for the next renewal.
+    pub least_change_w: f64,
+}
+
+impl Cadence {
+    pub const BRISK: Self = Self { renew_ms: 1000, apart_ms: 0, least_change_w: 50.0 };
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setpoint {
@@ -29,6 +40,8 @@ pub struct Refresh {
     pub at: DeviceTime,
     /// When the appliance was given back to its own schedule, unless it may hold a setpoint.
     pub released: Option<DeviceTime>,
+    /// It rises whenever a sample has stopped standing before the next came.
+    pub spell: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,21 +51,22 @@ pub enum Write {
     Release,
 }
 
-/// The write that follows `last` unless the wish changes, and when it is due.
+/// The write that follows `last` unless the wish changes, and when it is due. No setpoint is due before `sets_from`.
 fn next_write(
     now: DeviceTime,
+    (cadence, sets_from): (Cadence, DeviceTime),
     last: Option<(DeviceTime, Write)>,
     wanted: Option<Setpoint>,
 ) -> Option<(DeviceTime, Write)> {
-    match (last, wanted.filter(|it| now < it.until)) {
-        (Some((_, Write::Release)), None) => None,
-        (_, None) => Some((now, Write::Release)),
-        (Some((at, Write::Set(old))), Some(new)) if (old.watts - new.watts).abs() < LEAST_CHANGE_W => {
-            let renewal = DeviceTime(at.0 + RENEW_US);
-            Some(if renewal < new.until { (renewal, Write::Set(new)) } else { (new.until, Write::Release) })
+    let release = |at| (!matches!(last, Some((_, Write::Release)))).then_some((at, Write::Release));
+    let Some(new) = wanted.filter(|it| now < it.until) else { return release(now) };
+    let due = match last {
+        Some((at, Write::Set(old))) if (old.watts - new.watts).abs() < cadence.least_change_w => {
+            at.plus_ms(cadence.renew_ms)
         }
-        (_, Some(new)) => Some((now, Write::Set(new))),
-    }
+        _ => now.max(sets_from),
+    };
+    if due < new.until { Some((due, Write::Set(new))) } else { release(new.until) }
 }
 
 /// The device's end. Dropping it makes the link release the appliance, and end.
@@ -70,12 +84,23 @@ pub struct Port {
     released: Option<DeviceTime>,
     /// Until then the appliance may hold a setpoint in spite of a release, which is therefore repeated.
     doubt_until: DeviceTime,
+    cadence: Cadence,
+    sets_from: DeviceTime,
+    spell: u64,
 }
 
-pub fn pair() -> (Plug, Port) {
+pub fn pair(cadence: Cadence) -> (Plug, Port) {
     let (up, down) = (watch::channel(None), watch::channel(None));
-    let port =
-        Port { refreshes: up.0, setpoint: down.1, last: None, released: None, doubt_until: DeviceTime(0) };
+    let port = Port {
+        refreshes: up.0,
+        setpoint: down.1,
+        last: None,
+        released: None,
+        doubt_until: DeviceTime(0),
+        cadence,
+        sets_from: DeviceTime(0),
+        spell: 0,
+    };
     (Plug { refreshes: up.1, setpoint: down.0 }, port)
 }
 
@@ -86,7 +111,12 @@ impl Port {
             // It was away, so it has missed the releases.
             self.on_unknown();
         }
-        self.refreshes.send_replace(Some(Refresh { sample, at: now(), released: self.released }));
+        self.refreshes.send_replace(Some(Refresh {
+            sample,
+            at: now(),
+            released: self.released,
+            spell: self.spell,
+        }));
     }
 
     /// Waits until a write is due. `None` once the device has gone and the appliance is released. Safe to cancel.
@@ -95,8 +125,8 @@ impl Port {
             let (now, is_closed) = (now(), self.is_closed());
             let wanted = self.setpoint.borrow_and_update().filter(|_| !is_closed);
             let doubted = self.last.filter(|&(at, _)| at < self.doubt_until && !is_closed);
-            let repeat = doubted.map(|(at, write)| (DeviceTime(at.0 + RENEW_US), write));
-            let wait = match next_write(now, self.last, wanted).or(repeat) {
+            let repeat = doubted.map(|(at, write)| (at.plus_ms(self.cadence.renew_ms), write));
+            let wait = match next_write(now, (self.cadence, self.sets_from), self.last, wanted).or(repeat) {
                 Some((at, write)) if at <= now => return Some(write),
                 Some((at, _)) => Duration::from_micros(at.0 - now.0),
                 None if is_closed => return None,
@@ -108,6 +138,9 @@ impl Port {
 
     pub fn on_written(&mut self, began: DeviceTime, write: Write) {
         self.last = Some((began, write));
+        if write != Write::Release {
+            self.sets_from = began.plus_ms(self.cadence.apart_ms);
+        }
         self.released = (write == Write::Release).then(|| self.released.unwrap_or_else(now));
     }
 
@@ -124,7 +157,15 @@ impl Port {
     /// The link has failed, so its last sample no longer stands.
     pub fn on_failure(&mut self) {
         self.on_unknown();
-        self.refreshes.send_modify(|last| last.iter_mut().for_each(|it| it.sample.power_w = f64::NAN));
+        self.on_outdated();
+    }
+
+    /// The appliance has said that its last sample no longer stands.
+    pub fn on_outdated(&mut self) {
+        self.spell += 1;
+        self.refreshes.send_modify(|last| {
+            last.iter_mut().for_each(|it| (it.sample.power_w, it.spell) = (f64::NAN, self.spell))
+        });
     }
 
     pub async fn closed(&self) {
@@ -140,6 +181,8 @@ impl Port {
 mod tests {
     use super::*;
 
+    const BRISK: (Cadence, DeviceTime) = (Cadence::BRISK, DeviceTime(0));
+
     fn at(ms: u64) -> DeviceTime {
         DeviceTime(ms * 1000)
     }
@@ -148,17 +191,39 @@ mod tests {
     fn only_a_change_or_a_renewal_is_written() {
         let set = |watts| Setpoint { watts, until: at(2000) };
         let last = Some((at(0), Write::Set(set(1000.0))));
-        assert_eq!(next_write(at(10), last, Some(set(1049.0))), Some((at(1000), Write::Set(set(1049.0)))));
-        assert_eq!(next_write(at(10), last, Some(set(1050.0))), Some((at(10), Write::Set(set(1050.0)))));
-        assert_eq!(next_write(at(10), Some((at(0), Write::Release)), None), None);
+        assert_eq!(
+            next_write(at(10), BRISK, last, Some(set(1049.0))),
+            Some((at(1000), Write::Set(set(1049.0))))
+        );
+        assert_eq!(
+            next_write(at(10), BRISK, last, Some(set(1050.0))),
+            Some((at(10), Write::Set(set(1050.0))))
+        );
+        assert_eq!(next_write(at(10), BRISK, Some((at(0), Write::Release)), None), None);
+    }
+
+    #[test]
+    fn a_change_waits_for_its_turn_and_the_end_of_a_hold_does_not() {
+        let (turn, set) = ((Cadence::BRISK, at(5000)), |ms| Setpoint { watts: ms as f64, until: at(ms) });
+        let last = Some((at(0), Write::Set(set(2000))));
+        assert_eq!(next_write(at(1000), turn, last, Some(set(3000))), Some((at(3000), Write::Release)));
+        assert_eq!(
+            next_write(at(4000), turn, last, Some(set(6000))),
+            Some((at(5000), Write::Set(set(6000))))
+        );
+        assert_eq!(next_write(at(1000), turn, Some((at(0), Write::Release)), Some(set(3000))), None);
     }
 
     #[test]
     fn the_appliance_is_released_when_the_hold_ends_and_when_its_state_is_unknown() {
         let set = Setpoint { watts: 1000.0, until: at(2000) };
         let last = Some((at(1500), Write::Set(set)));
-        assert_eq!(next_write(at(1600), last, Some(set)), Some((at(2000), Write::Release)));
-        assert_eq!(next_write(at(9000), last, Some(set)), Some((at(9000), Write::Release)), "after a pause");
-        assert_eq!(next_write(at(0), None, None), Some((at(0), Write::Release)));
+        assert_eq!(next_write(at(1600), BRISK, last, Some(set)), Some((at(2000), Write::Release)));
+        assert_eq!(
+            next_write(at(9000), BRISK, last, Some(set)),
+            Some((at(9000), Write::Release)),
+            "after a pause"
+        );
+        assert_eq!(next_write(at(0), BRISK, None, None), Some((at(0), Write::Release)));
     }
 }

@@ -29,6 +29,9 @@ pub struct Ratings {
     pub ceiling_percent: f64,
     /// It has dropped a setpoint, and only another can show that it keeps them again.
     pub is_unproven: bool,
+    /// A setpoint only caps what it draws, and `feed_w` is the least cap, negated. Its link sees it run, and has each
+    /// setpoint confirmed. So it is steered between values that come seldom.
+    pub only_caps: bool,
 }
 
 impl Ratings {
@@ -41,7 +44,12 @@ impl Ratings {
             reserve_percent: 0.0,
             ceiling_percent: 100.0,
             is_unproven: false,
+            only_caps: false,
         }
+    }
+
+    pub fn of_cap(least_w: f64, usual_w: f64) -> Self {
+        Self { only_caps: true, ..Self::new(usual_w, -least_w, None) }
     }
 
     /// For the meter's error, and for what the appliance itself uses.

@@ -8,13 +8,13 @@ use nordlicht_wire::{Command, VerifyingKey};
 /// The commands of a few regions that may be on their way at one time.
 const REMEMBERED: usize = 32;
 
-/// The newest is first. A forgery is not remembered, so it pushes no true command out.
-#[derive(Default)]
-pub struct Signatures(RefCell<VecDeque<(VerifyingKey, [Vec<u8>; 2])>>);
+thread_local! {
+    /// The newest is first. A forgery is not remembered, so it pushes no true command out.
+    static KNOWN: RefCell<VecDeque<(VerifyingKey, [Vec<u8>; 2])>> = RefCell::default();
+}
 
-impl Signatures {
-    pub fn has_signed(&self, key: &VerifyingKey, command: &Command<'_>) -> bool {
-        let mut known = self.0.borrow_mut();
+pub fn has_signed(key: &VerifyingKey, command: &Command<'_>) -> bool {
+    KNOWN.with_borrow_mut(|known| {
         if known.iter().any(|(signer, bytes)| signer == key && *bytes == command.bytes()) {
             return true;
         }
@@ -24,7 +24,7 @@ impl Signatures {
             known.push_front((*key, command.bytes().map(Vec::from)));
         }
         is_signed
-    }
+    })
 }
 
 #[cfg(test)]
@@ -38,9 +38,8 @@ mod tests {
         let [key, other] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
         let signed =
             Command::sign(&CommandHead::default(), &[], &[], &[], &key, &mut [0; MAX_DATAGRAM]).to_vec();
-        let signatures = Signatures::default();
         let passes = |key: &SigningKey, bytes: &[u8]| {
-            Command::parse(bytes).is_ok_and(|it| signatures.has_signed(&key.verifying_key(), &it))
+            Command::parse(bytes).is_ok_and(|it| has_signed(&key.verifying_key(), &it))
         };
         assert!(passes(&key, &signed) && passes(&key, &signed) && !passes(&other, &signed));
         for place in 0..signed.len() {

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail};
 use tokio_modbus::{Request, Response};
 
 use super::Config;
-use super::line::{Line, NoConnection, PATIENCE};
+use super::line::{Host, Line, NoConnection, PATIENCE};
 use super::points::Sources;
 use super::refusal::{Passing, Refused, is_passing, refusal, refused};
 
@@ -39,15 +39,14 @@ pub struct Map<'a> {
 }
 
 impl<'a> Map<'a> {
-    pub async fn find(config: &'a Config, unit: Option<u8>) -> Result<Self> {
+    pub async fn find(config: &'a Config, host: &'a Host, unit: Option<u8>) -> Result<Self> {
         let units = if unit.is_some() { unit.as_slice() } else { &USUAL_UNITS };
-        let line = Line::new(&config.address, &config.host);
+        let line = Line::new(&config.address, host);
         let mut map = Self { line, unit: 0, base: 0, models: Vec::new(), write_ms: 0.0 };
         for (base, &unit) in BASES.into_iter().flat_map(|base| units.iter().map(move |unit| (base, unit))) {
             (map.unit, map.base) = (unit, base);
             // A unit that is away holds up a shared line only briefly, and for a tenth of the time.
-            let (patience, rests) =
-                if config.host.takes_one.get() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
+            let (patience, rests) = if host.takes_one.get() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
             let asked = Instant::now();
             match map.registers(base, 2, patience).await {
                 Ok(words) if words == MARKER => return map.list_models().await.map(|()| map),

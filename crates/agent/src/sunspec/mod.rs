@@ -13,7 +13,6 @@ mod setbacks;
 mod tenancy;
 
 use std::ops::Range;
-use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,7 +24,7 @@ use tracing::warn;
 
 use self::control::Control;
 use self::layout::{Kind, TIMER_S};
-use self::line::Host;
+pub use self::line::Host;
 use self::map::Map;
 use self::metering::Metering;
 use self::points::{CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, STARTING, WATCHED};
@@ -48,7 +47,7 @@ const PROBE_MS: u64 = 3000;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    address: Address,
+    pub address: Address,
     unit: Option<u8>,
     #[serde(default)]
     poll_ms: Within<50, 1000, 200>,
@@ -56,28 +55,17 @@ pub struct Config {
     invert_power: bool,
     #[serde(default)]
     invert_setpoint: bool,
-    #[serde(skip)]
-    host: Rc<Host>,
 }
 
 impl Config {
     pub fn at(address: Address) -> Self {
-        Self {
-            address,
-            unit: None,
-            poll_ms: Within::default(),
-            invert_power: false,
-            invert_setpoint: false,
-            host: Rc::default(),
-        }
+        Self { address, unit: None, poll_ms: Within::default(), invert_power: false, invert_setpoint: false }
     }
 
-    /// Shares the host of another unit at the same address.
-    pub fn place_beside(&mut self, other: &Self) -> Result<(), &'static str> {
+    pub fn place_beside(&self, other: &Self) -> Result<(), &'static str> {
         if self.address == other.address {
             let units = self.unit.zip(other.unit).filter(|(own, other)| own != other);
             units.ok_or("an appliance above has the same `address`, so give each a `unit` of its own")?;
-            self.host = other.host.clone();
         }
         Ok(())
     }
@@ -354,14 +342,14 @@ fn text(model: &[u16], place: Range<usize>) -> String {
 }
 
 /// Serves one connection, until it fails or the device has gone.
-pub async fn serve(config: &Config, tenancy: &mut Tenancy, port: &mut Port) -> Result<()> {
+pub async fn serve(config: &Config, host: &Host, tenancy: &mut Tenancy, port: &mut Port) -> Result<()> {
     let outcome = async {
         let given_up = async {
             port.closed().await;
             tokio::time::sleep(line::PATIENCE).await;
         };
         let mut map = tokio::select! {
-            map = Map::find(config, config.unit.or(tenancy.record.unit())) => map?,
+            map = Map::find(config, host, config.unit.or(tenancy.record.unit())) => map?,
             () = given_up => return Ok(()),
         };
         let serial = text(map.read(COMMON).await?, 48..64);
@@ -372,9 +360,9 @@ pub async fn serve(config: &Config, tenancy: &mut Tenancy, port: &mut Port) -> R
     outcome.with_context(|| format!("inverter {}", config.address))
 }
 
-pub async fn probe(config: &Config) -> Result<String> {
+pub async fn probe(config: &Config, host: &Host) -> Result<String> {
     let outcome = async {
-        let map = Map::find(config, config.unit).await?;
+        let map = Map::find(config, host, config.unit).await?;
         Inverter::scan(config, map, &mut Tenancy::default()).await?.describe().await
     }
     .await;

@@ -68,6 +68,8 @@ impl Record {
         if self.facts.replace(facts.clone()).as_ref() != Some(&facts) || self.failure.is_some() {
             let (path, heading) =
                 (self.path.clone(), "The agent's own. Delete it only when the inverter has been replaced.");
+            // It stays so if the caller stops waiting.
+            self.failure = Some("the agent has yet to save its state".into());
             let written =
                 tokio::task::spawn_blocking(move || write_toml(&path, heading, &facts, OWNER_ONLY)).await;
             let error = written.map_err(anyhow::Error::from).and_then(|it| it).err();

@@ -3,8 +3,11 @@
 //! It borrows none in which somebody else restricts the inverter, not even to restrict it further: if the agent died,
 //! its timer would end their limit too.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use nordlicht_device::DeviceTime;
+use tokio::time::timeout;
 
 use super::layout::{Kind, LAYOUTS, Layout, TIMER_S};
 use super::map::Map;
@@ -18,6 +21,8 @@ use crate::{ms_between, now};
 const READ_BACK_MS: u64 = 2500;
 /// A droop ends many setpoints in an hour, and to note each would wear a memory card out.
 const NOTE_EVERY_MS: u64 = 600_000;
+/// The meter is polled this often while a save lasts. A park's first order has thousands wait for one disk.
+const SLOW_SAVE: Duration = Duration::from_millis(100);
 
 pub trait Meanwhile: AsyncFnMut(&mut Map<'_>) -> Result<()> {}
 impl<T: AsyncFnMut(&mut Map<'_>) -> Result<()>> Meanwhile for T {}
@@ -126,7 +131,11 @@ impl Tenancy {
             if is_behind {
                 write(map, id, (layout.timer, TIMER_S)).await?;
             } else {
-                self.record.keep_found(id, layout.touched(map.last(id))).await;
+                let mut saving = Box::pin(self.record.keep_found(id, layout.touched(map.last(id))));
+                while timeout(SLOW_SAVE, &mut saving).await.is_err() {
+                    meanwhile(map).await?;
+                }
+                drop(saving);
                 self.record.failure.clone().map_or(Ok(()), |why| Err(Refused(why)))?;
             }
             (self.borrowed, self.unconfirmed, self.switched) = (Some(layout), None, None);
