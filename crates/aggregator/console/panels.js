@@ -86,7 +86,11 @@ function newestOrder(regions) {
   const order = `now ${share(region.activation ?? 0)}`;
   if (!byLaw.length) return `${order} by hand`;
   const hz = region.command_frequency_hz;
-  const cause = region.dispatch ? "with a dispatch" : hz === null ? "without a frequency" : `at ${hz?.toFixed(3)} Hz`;
+  const cause = region.dispatch
+    ? "with a dispatch"
+    : hz === null
+      ? "without a frequency"
+      : `at ${hz?.toFixed(3)} Hz`;
   return `${order} ${cause}${ordering.length > byLaw.length ? `; ${ordering.length - byLaw.length} by hand` : ""}`;
 }
 
