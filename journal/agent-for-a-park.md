@@ -17,7 +17,11 @@ The case is `one-agent-serves-a-park`: 2,000 mock batteries, four Python process
 |---|---|---|---|
 | As in 0.5.1, beside a debug cluster | 17% | It never had a reserve | 0.5 to 0.9, over half of it in Ed25519 |
 | One check of each command on a thread | 28% | 3% | 1.0, with a flat profile and 46% in the kernel |
-| And a thread for every 250 appliances | 74% and 98.8% | 74% and 98% | 2.0 and 2.4 |
+| And a thread for every 250 appliances, with at most 24 that save | 74% and 98.8% | 74% and 98% | 2.0 and 2.4 |
+| And polls while the state is saved | 97.8% | 42%, since the disk took 70 saves a second | 2.3 |
+| The same, with all files in memory | 99.7%, and 91% in the worst window | 99.8% | 2.4 |
+
+The case demands 99% of every window, and has not passed on that machine.
 
 **A wrong guess:** we took the signatures for the whole cause. Without them one thread served the park at rest, and collapsed under the first order, whose writes add half as many requests again.
 
@@ -33,4 +37,5 @@ The case is `one-agent-serves-a-park`: 2,000 mock batteries, four Python process
 
 ## What stands in the way now
 
-A device that misses its slot sends no reading for it. So whenever the host holds the agent up for 200 ms, one window lacks devices.
+A device that misses its slot sends no reading for it. So whenever the host holds a thread up for 200 ms, one window lacks devices.
+And a first order waits for two fsyncs for each inverter. One file for the park would need two in all.

@@ -20,4 +20,6 @@ The meter may be silent for 2.5 s, which is under seven requests, so the poll ne
 Value and switch could go in one request where they are neighbours, as in model 704. That would move the bound to 500 ms, for inverters that take such writes. We didn't build it, since some bound must remain:
 a read, a write and a poll in 2 s allow no more than 667 ms.
 
+Commands without votes, and OCPP's long profiles, don't help either. A timer that grows with the inverter's slowness would, to 500 ms. But a dead agent's setpoint would then last 4 s, and unlike a charger's limit it may push at full power. So it stays open.
+
 **Test:** `known_slow_inverter_only_reports`, in `crates/agent/src/sunspec/metering.rs`.
