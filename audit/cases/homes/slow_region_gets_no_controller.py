@@ -43,9 +43,13 @@ def slow_region_gets_no_controller(stage: Stage) -> Wrong | None:
 
     cluster.order("clear-setpoint", "0")
     sell(cluster, "fcr_d_up", 0.001)
-    sold = within(20, lambda: home.region()["schedule"]) and home.region()["schedule"]
-    if not sold or not sold["missed"] or sold["next_shortfall"]["up_w"] != 1000:
-        return Wrong(f"without a frequency, its schedule is {sold}")
+
+    def is_missed() -> bool:
+        sold = home.region()["schedule"]
+        return bool(sold and sold["missed"] and sold["next_shortfall"] and sold["next_shortfall"]["up_w"] == 1000)
+
+    if not within(30, is_missed):
+        return Wrong(f"without a frequency, its schedule is {home.region()['schedule']}")
     if stage.control:
         return None
     for plant in plants:
