@@ -140,13 +140,13 @@ impl TrueGrid {
         let (hz, mhz) = if ms >= stretch.level_from_ms && meter.kind.settling_ms() == 0 {
             (stretch.last_hz, meter.show_with(gaussian.draw(random), stretch.last_hz))
         } else {
-            std::hint::cold_path();
             self.measure_span(stretch.zone, ms, (kind, draws))
         };
         Shown { hz: hz as f32, mhz, random: random >> 12 }
     }
 
     /// For a meter that averages or holds, or a frequency that has changed since.
+    #[cold]
     #[inline(never)]
     fn measure_span(&mut self, zone: Zone, ms: i64, (kind, draws): (u8, Draws)) -> (f64, u16) {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };

@@ -114,6 +114,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     /// What a summary's fingerprint has beyond the held readings, and the places that it saves, if any awaits that. `None`
     /// if it says nothing to this device.
+    #[cold]
     #[inline(never)]
     fn hold_against(
         &self,
@@ -195,6 +196,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// Returns the sample time of the newest reading that it settles.
+    #[cold]
     #[inline(never)]
     fn settle_named(&mut self, now: DeviceTime, ack: Ack, note: &mut impl FnMut(Event)) -> Option<u64> {
         let names = |window, slot| ack.covers(window, slot);
@@ -229,6 +231,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// Returns the sample time of the newest reading that had no verdict.
+    #[cold]
     #[inline(never)]
     fn settle(
         &mut self,

@@ -115,6 +115,7 @@ impl Home {
     }
 
     /// For a refusal, a device that floods or is traced, and a simulator without a record.
+    #[cold]
     #[inline(never)]
     fn take_any_ack(&mut self, world: &mut World, index: u32, now_us: u64, ack: Ack) {
         if !self.household.powered {

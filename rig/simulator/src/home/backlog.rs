@@ -38,6 +38,7 @@ impl SplitBacklog {
         }
     }
 
+    #[cold]
     #[inline(never)]
     fn move_outside(&mut self) {
         if usize::from(self.end) + INSIDE > self.outside.len() {
@@ -114,7 +115,6 @@ impl Backlog for SplitBacklog {
         if let Some(free) = self.inside.get_mut(usize::from(self.inside_count)) {
             *free = held;
         } else {
-            std::hint::cold_path();
             self.move_outside();
             self.inside[0] = held;
         }

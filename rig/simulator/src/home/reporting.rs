@@ -51,6 +51,15 @@ struct Samples {
     unreachable: u64,
 }
 
+impl Samples {
+    /// Only a real call tells the compiler that every way here is rare, so that it keeps its registers for the usual one.
+    #[cold]
+    #[inline(never)]
+    fn add_sequel(&mut self, sequel: Sequel) {
+        self.sequels.push(sequel);
+    }
+}
+
 /// Makes the visits, whose commands and acks have been read.
 #[inline(never)]
 pub fn report(mut homes: Homes, world: &mut World, visits: &[Visit], round: &mut Round) {
@@ -157,8 +166,7 @@ fn sample_all(
             .sample_plainly(&lines[visit.index as usize], grid, scene, visit, samples)
             .is_none()
         {
-            cold_path();
-            samples.sequels.push(Sequel::Wake(*visit));
+            samples.add_sequel(Sequel::Wake(*visit));
         }
     }
     next.for_each(|&index| homes.fetch_home(lines, index));
@@ -215,8 +223,7 @@ impl Home {
         if !is_checked && !must_move && (pause_us + QUIET_US).cast_signed() < quiet_us {
             samples.naps.push((index, due_us + pause_us));
         } else {
-            cold_path();
-            samples.sequels.push(Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move });
+            samples.add_sequel(Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move });
         }
         Some(())
     }
