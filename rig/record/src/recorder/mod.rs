@@ -4,7 +4,6 @@
 //! `device` is always an index into [`Setup::devices`], and times are the host's monotonic microseconds. Each
 //! device's calls come in the order of their times, but those of different devices need not.
 
-mod columns;
 mod commands;
 mod histogram;
 mod late_stretches;
@@ -21,7 +20,6 @@ use std::path::Path;
 
 use nordlicht_wire::{CommandHead, FeederId, RegionId, Seat};
 
-use self::columns::Columns;
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::late_stretches::LateStretches;
@@ -130,7 +128,6 @@ pub struct Recorder {
     clocks: Vec<Clock>,
     streaks: Streaks,
     run: Run,
-    columns: Box<Columns>,
     readings: Readings,
     commands: Commands,
     steps: Steps,
@@ -183,7 +180,6 @@ impl Recorder {
             devices: setup.devices,
             streaks: Streaks::default(),
             run: Run::default(),
-            columns: Box::default(),
             lag: Histogram::default(),
             late_stretches: LateStretches::default(),
             graces: VecDeque::new(),

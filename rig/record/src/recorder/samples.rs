@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use nordlicht_wire::{FeederId, Reading, RegionId, WINDOW_MS, Window};
+use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Reading, RegionId, WINDOW_MS, Window};
 
-use super::columns::{Columns, ROOM, Sums};
 use super::histogram::Histogram;
 use super::readings::Clock;
+use super::windows::Sampled;
 use super::{LAG_STEP, Recorder, Watch};
 use crate::devices::{Command, Heard, Meters};
-use crate::{MILLISECOND, Micros};
+use crate::{MILLISECOND, Micros, Tally};
 
 /// A longer gap between a region's samples ends a stretch of [`Heard`]. No run has one.
 const SILENCE: Micros = 250 * MILLISECOND;
@@ -39,7 +39,11 @@ pub(super) struct Run {
     times: Range<Micros>,
     /// `None` before time 0.
     step: Option<usize>,
-    sums: Sums,
+    sums: Sampled,
+    /// When the first and the last were scheduled that will cross their links.
+    heard: (Micros, Micros),
+    /// Of the valid ones among those: the sound ones, and the misleading ones.
+    eighths: [u32; 2],
 }
 
 /// A reading that a device has taken. Its state must say truly whether the device is following a command.
@@ -71,31 +75,44 @@ impl Run {
             && self.times.contains(&taken.at())
     }
 
-    /// Lists samples in `columns`, up to the first that belongs in another run or shows a reversion. Returns their number.
+    #[inline(always)]
+    fn add(&mut self, watch: &Watch, taken: &Taken) {
+        let (Taken { reading: reading @ Reading { head, values }, sample, .. }, at) = (taken, taken.at());
+        let (sums, offset_ms) = (&mut self.sums, head.time_ms - self.window_ms);
+        sums.tally += Tally::of_reading(reading, offset_ms as u8);
+        sums.start_sum += at - offset_ms as Micros * MILLISECOND;
+        sums.load_watt_eighths += i64::from(sample.true_power_w) * i64::from(head.interval.eighths());
+        let battery = watch.owed() & (values.state.class() == Class::Battery);
+        sums.batteries += u32::from(battery);
+        let follows = u32::from(battery & values.state.holds_command());
+        match watch.obedience.order {
+            FULL_ACTIVATION => sums.batteries_full_up += follows,
+            order if order == -FULL_ACTIVATION => sums.batteries_full_down += follows,
+            _ => {}
+        }
+        if sample.arrives_us.is_some() {
+            self.heard = (self.heard.0.min(at), self.heard.1.max(at));
+            if values.is_valid() {
+                self.eighths[usize::from(!taken.is_sound(watch))] += u32::from(head.interval.eighths());
+            }
+        }
+    }
+
+    /// Adds samples up to the first that belongs in another run, or shows a reversion. Returns their number.
     #[inline(never)]
-    fn extend(
-        &self,
-        columns: &mut Columns,
-        watches: &[Watch],
-        commands: &mut [Command],
-        all: &[Taken],
-    ) -> usize {
-        let (first, mut count) = (columns.count, 0);
-        for taken in &all[..all.len().min(ROOM - first)] {
-            let watch = &watches[taken.device as usize];
-            let follows = taken.reading.values.state.holds_command();
+    fn extend(&mut self, watches: &[Watch], commands: &mut [Command], all: &[Taken]) -> usize {
+        for (count, taken) in all.iter().enumerate() {
+            let (watch, follows) =
+                (&watches[taken.device as usize], taken.reading.values.state.holds_command());
             if !self.takes(watch, taken) || !follows && watch.obedience.following {
-                break;
+                return count;
             }
             if follows {
                 watch.obedience.followed(commands, taken.at());
             }
-            let within = (taken.reading.head.time_ms - self.window_ms, taken.at() - self.times.start);
-            columns.set(first + count, watch, taken, within);
-            count += 1;
+            self.add(watch, taken);
         }
-        columns.count += count;
-        count
+        all.len()
     }
 }
 
@@ -132,12 +149,8 @@ impl Recorder {
             if !self.run.takes(watch, first) {
                 self.begin_run((watch.feeder, head.seat.feeder), watch.region, head.window(), first.at());
             }
-            if self.columns.count == ROOM {
-                self.columns.drain(self.run.times.start, &mut self.run.sums);
-            }
             let run;
-            (run, rest) =
-                rest.split_at(self.run.extend(&mut self.columns, &self.watches, self.commands.rows(), rest));
+            (run, rest) = rest.split_at(self.run.extend(&self.watches, self.commands.rows(), rest));
             if self.steps.times_samples_from(self.run.times.start) {
                 for taken in run.iter().filter(|taken| taken.is_sound(&self.watches[taken.device as usize])) {
                     self.steps.sampled(
@@ -159,21 +172,23 @@ impl Recorder {
             Some(step) => self.zero + step * Meters::STEP..self.zero + (step + 1) * Meters::STEP,
             None => at - Meters::STEP / 2..self.zero.min(at + Meters::STEP / 2),
         };
-        let (window_ms, step) = (window.start_ms(), step.map(|step| step as usize));
-        self.run = Run { feeders, region, window_ms, times, step, sums: Sums::default() };
+        let (window_ms, step, heard) =
+            (window.start_ms(), step.map(|step| step as usize), (Micros::MAX, Micros::MIN));
+        self.run = Run { feeders, region, window_ms, times, step, heard, ..Run::default() };
     }
 
     /// Call it before time 0 changes, and before the samples' rows are read.
     pub(super) fn end_run(&mut self) {
-        let Run { feeders, region, window_ms, times, step, mut sums } = std::mem::take(&mut self.run);
-        self.columns.drain(times.start, &mut sums);
-        if sums.sampled.tally.readings == 0 {
+        let Run { feeders, region, window_ms, step, sums, heard, eighths: [sound, misleading], .. } =
+            std::mem::take(&mut self.run);
+        if sums.tally.readings == 0 {
             return;
         }
-        self.readings.windows.sampled(feeders.0, (feeders.1, Window::of_ms(window_ms)), &sums.sampled);
-        if let Some((from_us, until_us)) = sums.heard {
-            self.hear(region, from_us, until_us);
-            step.into_iter().for_each(|step| self.census.heard(region, step, sums.eighths));
+        self.readings.windows.sampled(feeders.0, (feeders.1, Window::of_ms(window_ms)), &sums);
+        if heard.0 <= heard.1 {
+            self.hear(region, heard.0, heard.1);
+            step.into_iter()
+                .for_each(|step| self.census.heard(region, step, [sound + misleading, misleading]));
         }
     }
 
