@@ -51,9 +51,7 @@ After a stall of 450 ms, the plain visit and the full wake differed by about two
 overload or with a stall of 150 ms. [late-devices.md](late-devices.md) has the cause and its mend. We first landed
 the test with a time at which it passed, which was wrong. It now has the times that failed.
 
-**Open:** stalls of 250 and 450 ms give one record at all of eleven times, but one of 800 ms differs at three, with or without an overload. In the case that we read, two of 200 devices had other noise in their readings from
-then on, as if their clocks had been set a little otherwise, and bundles left 1 ms apart. Such a stall silences commands for the 900 ms after which devices greet, so we suspect a hello that leaves in another tick.
-`the_short_way_changes_no_reading_after_a_stall_that_silences_commands` is expected to fail.
+A stall of 800 ms still differed at three of eleven times. [simulator-storm.md](simulator-storm.md#the-bug-of-the-long-stall) has that cause and its mend.
 
 ## Boots
 

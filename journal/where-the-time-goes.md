@@ -130,10 +130,30 @@ With a million, gateways cost the same as before, relays 152 ns against 129, and
 | Ten times the frames, at 71% load | 99.6, 100 and 100% of the worst second's live readings on time. Unmarked: 37, 50 and 61% |
 | Ten times the devices | 9, 6 and 9% of capacity on time, with over 1,100 feeders starved. Afterwards the worst second had 79 to 86%, and the peak was 1.3 to 1.7 GB |
 
+## With cheaper devices in trouble
+
+This has the changes of [simulator-storm.md](simulator-storm.md), and bundles of 36 ms still. Each row is `worst-day` with 4 million devices and a new seed, on a Zen 3.
+
+| The simulator's cores | Verdict | Lag p99, ms | Loop p99, ms | ns a reading | Withheld, s |
+|---|---|---|---|---|---|
+| 18, with the first change only | Never steady, nor was `fleet`, nor 71da4a6c | | | | 719 to 879 |
+| 18 | Never steady | | | | 281 |
+| 20, a trial | Void, not live, late | 1,766 | 357 | 267, 83, 29, 32, 9, 926 | 309, but 0.1 of a core from time 0 to the end of the day |
+| 18 | **Pass** | 2.5 | 98.3 | 242, 55, 24, 22, 9, 592 | 21 |
+
+| Seconds of that pass | Simulator | Gateways | Relays | Idle |
+|---|---|---|---|---|
+| 0 to 7, calm with two steps | 9.7 + 2.3 | 3.6 + 1.1 (2.3) | 0.7 + 0.6 | 12.6 |
+| 10 to 15, heatwave and storm | 15.4 + 2.7 | 5.6 + 1.4 (15.8) | 0.7 + 0.7 | 3.4 |
+| 17 to 18, heatwave and flood | 12.8 + 2.4 | 5.1 + 1.0 (2.5) | 0.6 + 0.6 | 6.6 |
+| 18 to 25, heatwave | 11.1 + 2.2 | 4.2 + 1.2 (2.1) | 0.6 + 0.6 | 10.5 |
+| 25 to 45, all faults over | 9.2 + 2.2 | 3.6 + 1.2 (2.1) | 0.6 + 0.6 | 13.0 |
+
+Its steps took 69 to 74 ms, but for 98 and 89 in the storm. **More cores for the simulator are worse:** with 20, gateways got 5.5 cores and not 7, acks came late, and the simulator took 22 cores until the end.
+
 ## What stands in the way
 
 - **The storm leaves three cores, and the state is not stable.** In the runs that failed, the simulator's threads were 98 to 100% busy from second 10. Its kernel time then rose to as much as 5.4 cores, against 2.4, and the relays' own time by half.
-- **The heatwave costs the simulator 4.6 to 8 cores more than calm, for a quarter more readings** (seconds 18 to 25 at bd2603f5). That is the largest single part.
 - **Gateways wait for cores in the storm:** 14 threads at a time in the run that passed, and about 20 in the others.
 - **The servers are hardly cheaper than a3ccbe98's.** The cipher's gain is offset by the registers that 0.6 added, and the fixed cost of 2,400 feeders is untouched. With 100,000 devices on `fleet`'s cluster, a busy Zen 4 gave gateways 0.9 cores, relays 0.6, controllers 0.5, aggregators 0.3 and coordinators 0.1.
 - **An aggregator's profile is flat:** 40% in its main thread, 24% answering the drill, 20% in its links and 16% saving history. No function has 8%, so it was left.

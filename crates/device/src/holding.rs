@@ -162,3 +162,27 @@ impl<B: Backlog> Holding<B> {
         if self.count() == 0 { NEVER_MS } else { self.at(0).time_ms() }
     }
 }
+
+#[cfg(all(test, feature = "alloc"))]
+mod tests {
+    use alloc::collections::VecDeque;
+
+    use nordlicht_wire::{Interval, Values};
+
+    use super::*;
+
+    #[test]
+    fn a_time_is_found_whatever_the_gaps_and_intervals() {
+        for interval in [Interval::Ms200, Interval::Ms50] {
+            let mut holding = Holding::new(VecDeque::new());
+            assert_eq!(holding.first_from(u64::MAX), 0);
+            for time_ms in [100, 150, 200, 1000, 1200, 1400, 1425, 1450, 3000, 3200, 3400] {
+                holding.push_newest(Held::new(time_ms, interval, Values::default(), 0, DeviceTime(0)));
+                for wanted_ms in 0..3500 {
+                    let place = holding.all().partition_point(|held| held.time_ms() < wanted_ms);
+                    assert_eq!(holding.first_from(wanted_ms), place, "{wanted_ms} up to {time_ms}");
+                }
+            }
+        }
+    }
+}

@@ -49,11 +49,7 @@ impl Home {
         let Some((seat, path)) = self.device.attachment().filter(|_| self.household.powered) else { return };
         let (kept, replays) = (world.network.up.replays.kept(index), frames - frames.div_ceil(10));
         let (oldest, newest) = (self.device.unacked().take(frames / 3), self.device.unacked().rev().take(2));
-        acked
-            .into_iter()
-            .chain(oldest)
-            .chain(newest)
-            .for_each(|reading| kept.keep(&reading, &telemetry_key, replays));
+        kept.keep(acked.into_iter().chain(oldest).chain(newest), &telemetry_key, replays);
         let replays = if kept.is_empty() { 0 } else { replays };
 
         let gateways = &world.network.up.gateways;

@@ -13,7 +13,7 @@ use crate::wheel::{TICK_US, tick_after};
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
 const LONGEST_ALARM_US: i64 = 2_000_000;
 /// A nap's sample waits for its link's least delay and for its bundle. The device must stay quiet for longer.
-pub(super) const QUIET_US: u64 = 80_000;
+pub(super) const QUIET_US: u64 = 44_000 + nordlicht_concentrator::READING_LINGER.as_micros() as u64;
 
 /// Wakes the homes whose `alarms` are still meant, at the real time.
 pub fn hear_alarms(

@@ -3,6 +3,7 @@
 //! Each reading is sealed once and then kept, so a replay costs only its copies on the way to the kernel. A burst crosses
 //! its link as one entry of a wheel, and takes its frames when it arrives.
 
+use arrayvec::ArrayVec;
 use nordlicht_device::Path;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Reading};
@@ -28,24 +29,46 @@ pub struct Kept {
 }
 
 impl Kept {
-    /// Keeps a reading unless it has done so already, and gives up the oldest beyond `room`.
+    /// Keeps each reading unless it has done so already, and gives up the oldest beyond `room`. It seals the new ones together.
     #[inline]
-    pub fn keep(&mut self, reading: &Reading, key: &Key, room: usize) {
+    pub fn keep(&mut self, readings: impl Iterator<Item = Reading>, key: &Key, room: usize) {
         let room = room.clamp(1, MOST_KEPT);
-        let time = reading.head.time_ms as u32;
+        let (mut drafts, mut places) =
+            (ArrayVec::<Sealed, MOST_KEPT>::new(), ArrayVec::<u8, MOST_KEPT>::new());
+        let seal = |frames: &mut [Sealed], drafts: &mut ArrayVec<Sealed, _>, places: &mut ArrayVec<u8, _>| {
+            nordlicht_cipher::seal_all(drafts, &[*key; MOST_KEPT][..places.len()]);
+            places
+                .drain(..)
+                .zip(drafts.drain(..))
+                .for_each(|(place, frame)| frames[usize::from(place)] = frame);
+        };
+        for reading in readings {
+            let Some(place) = self.place_for(reading.head.time_ms as u32, room) else { continue };
+            if drafts.is_full() {
+                seal(&mut self.frames, &mut drafts, &mut places);
+            }
+            drafts.push(reading.draft());
+            places.push(place);
+        }
+        seal(&mut self.frames, &mut drafts, &mut places);
+    }
+
+    /// `None` if the reading with this time is kept already.
+    #[inline]
+    fn place_for(&mut self, time: u32, room: usize) -> Option<u8> {
         // Without an early end, the compiler compares several at once.
         if self.times[..self.frames.len()].iter().fold(false, |is_kept, &kept| is_kept | (kept == time)) {
-            return;
+            return None;
         }
+        let mut place = self.frames.len() as u8;
         if self.frames.len() < room {
-            self.times[self.frames.len()] = time;
             self.frames.reserve_exact(room - self.frames.len());
-            self.frames.push(reading.seal(key));
+            self.frames.push([0; _]);
         } else {
-            (self.frames[usize::from(self.next)], self.times[usize::from(self.next)]) =
-                (reading.seal(key), time);
-            self.next = (self.next + 1) % self.frames.len() as u8;
+            (place, self.next) = (self.next, (self.next + 1) % place);
         }
+        self.times[usize::from(place)] = time;
+        Some(place)
     }
 
     /// So many frames, in stretches that lie end to end.
@@ -162,15 +185,18 @@ mod tests {
     fn a_burst_has_as_many_different_readings_as_the_device_has_sent_and_is_always_whole() {
         let (mut kept, key, seat) = (Kept::default(), Key([3; 16]), Seat { feeder: 1, index: 2 });
         let mut burst_after = |times_ms: &[u64]| {
-            for &time_ms in times_ms {
-                let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 0 };
-                kept.keep(&Reading { head, values: Values::default() }, &key, 5);
-            }
+            let head = |time_ms| ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 0 };
+            kept.keep(
+                times_ms.iter().map(|&time_ms| Reading { head: head(time_ms), values: Values::default() }),
+                &key,
+                5,
+            );
             Vec::from_iter(kept.burst(5).flatten().map(|it| Reading::open(it, &key).unwrap().head.time_ms))
         };
         assert_eq!(burst_after(&[]), [0; 0]);
         assert_eq!(burst_after(&[1, 2, 1]), [1, 2, 1, 2, 1]);
         assert_eq!(burst_after(&[2, 3, 4, 5]), [1, 2, 3, 4, 5]);
         assert_eq!(burst_after(&[5, 6, 7]), [6, 7, 3, 4, 5]);
+        assert_eq!(burst_after(&Vec::from_iter(8..=50)), [46, 47, 48, 49, 50]);
     }
 }

@@ -1,4 +1,4 @@
-//! Fleets to count instructions with, as `journal/simulator-columns.md` does. They check only that they have worked.
+//! Fleets to count instructions with, as `journal/simulator-storm.md` does. They check only that they have worked.
 
 use nordlicht_scenario::DeviceEffect;
 use nordlicht_wire::Interval;
@@ -39,15 +39,4 @@ fn heatwave() {
 #[ignore = "it is for measuring"]
 fn without_acks() {
     play(&[DeviceEffect::DropAcks]);
-}
-
-/// As many as a shard of the whole fleet has, for a profiler that sees the waits for memory.
-#[test]
-#[ignore = "it is for measuring"]
-fn large() {
-    let mut stage = Stage::new("devices = 110_000\nfeeders = 66");
-    stage.run_ms(11_000);
-    stage.start();
-    (0..4).for_each(|_| counted(&mut stage));
-    assert!(stage.finish().summary.acked > 6_000_000);
 }

@@ -341,3 +341,22 @@ fn voters_that_nap_between_their_votes_send_the_same_votes_at_the_same_times() {
     assert_eq!(awake.0.len(), napping.0.len());
     assert_eq!(awake.0.iter().zip(&napping.0).find(|(awake, napping)| awake != napping), None);
 }
+
+#[test]
+fn readings_that_wait_outside_their_homes_are_acked_as_they_were_sampled() {
+    let mut stage = Stage::new("devices = 60\nfeeders = 1");
+    stage.run_ms(2500);
+    stage.start();
+    stage.strike(1, 20..60, DeviceEffect::Rate { interval: Interval::Ms25 });
+    stage.strike(2, 10..30, DeviceEffect::DropAcks);
+    stage.run_ms(2500);
+    stage.order(Order::End { id: 2 });
+    stage.run_ms(2000);
+    stage.order(Order::StopSampling);
+    stage.run_ms(30_000);
+    let windows = stage.finish().windows;
+    assert!(windows.iter().map(|row| row.sampled).sum::<i64>() > 7000);
+    for row in windows {
+        assert_eq!((row.sampled, row.sampled_checksum), (row.acked, row.acked_checksum), "{row:?}");
+    }
+}
