@@ -75,7 +75,7 @@ impl Message {
         }
     }
 
-    /// A coordinator or gateway takes such a message when it next wakes anyway. Waking costs it more than all its work.
+    /// Most roles take such a message when they next wake anyway, since waking costs more than the message's work.
     pub fn can_wait(&self) -> bool {
         match self {
             Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
@@ -83,7 +83,17 @@ impl Message {
             Self::Member(member::MemberMessage::Folder { .. }) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
             Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
-            Self::Census(census::CensusMessage::Read { .. } | census::CensusMessage::Excerpts { .. }) => true,
+            Self::Member(member::MemberMessage::CommandKeys(_)) => true,
+            Self::Control(control::ControlMessage::Loads { .. }) => true,
+            Self::Power(power::PowerMessage::Told(_) | power::PowerMessage::Learned { .. }) => true,
+            Self::Census(
+                census::CensusMessage::Read { .. }
+                | census::CensusMessage::Excerpts { .. }
+                | census::CensusMessage::Returns { .. }
+                | census::CensusMessage::Stores { .. }
+                | census::CensusMessage::Kept { .. }
+                | census::CensusMessage::Named { .. },
+            ) => true,
             _ => false,
         }
     }

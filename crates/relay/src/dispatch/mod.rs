@@ -41,6 +41,8 @@ const RECENT: Duration = Duration::from_millis(100);
 /// When a group's copies of a command are due, by whether the other relay sends it to them first.
 fn due(now: Mono, news: News, group: Group, is_second_copy: bool) -> Due {
     let [patience, spread] = match (news, is_second_copy) {
+        // Regions prove a step a few milliseconds apart, and the last one's first copies must not wait for these.
+        (News::Step, false) if group.may_have_had_it() => [4, 0],
         (News::Step, false) => [0, 0],
         // So a step is on time though the other relay has only just died.
         (News::Step, true) | (News::Correction, false) => [12, 0],

@@ -41,6 +41,11 @@ impl Group {
         self.partner.is_some_and(|partner| !absent.contains(&partner))
     }
 
+    /// Whether they are concentrators, or others of which little is known, that the other relay serves first.
+    pub fn may_have_had_it(self) -> bool {
+        self.is_second && self.partner.is_none() && self.round_trip_ms.0 == SLOWEST / BAND_MS * BAND_MS
+    }
+
     /// How much later than to the slowest link a copy may leave, and arrive as soon.
     pub fn slack(self) -> Duration {
         Duration::from_millis(u64::from(SLOWEST - self.round_trip_ms.0) / 2)

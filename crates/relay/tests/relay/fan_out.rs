@@ -116,6 +116,25 @@ fn a_steps_copies_go_to_slow_links_first_and_no_correction_starves_the_second_on
 }
 
 #[test]
+fn a_step_goes_to_the_first_concentrators_of_all_regions_before_the_second_ones() {
+    let mut dispatch = Dispatch::new(BOOT);
+    for region in 0..3 {
+        let concentrator = |port| Listener { is_first: is_first(port), ..listener(port, 100) };
+        serve(&mut dispatch, region, (region * 200..(region + 1) * 200).map(concentrator));
+        let now = at(region.into());
+        dispatch.push(
+            now,
+            activating(500, region, Fence { epoch: Epoch(1), seq: 1 }, now),
+            Purpose::Change,
+            &[],
+        );
+    }
+    let batches = Vec::from_iter(std::iter::from_fn(|| dispatch.next_batch(at(2))));
+    let firsts = batches.iter().flat_map(|batch| batch.addresses()).map(|to| is_first(to.port()));
+    assert!(firsts.eq([true; 300].into_iter().chain([false; 300])));
+}
+
+#[test]
 fn a_relay_that_cannot_keep_the_pace_sends_a_steps_correction_before_its_second_copies() {
     let sent = play_at(1500, 1, 60_000, NEVER, &[(0, 0, -450), (20, 0, -560)]);
     let [first, second] = reached_ms(&sent, |activation| activation == -560);

@@ -101,7 +101,7 @@ async fn read(
         }
         stream.read_exact(&mut buffer[..len]).await?;
         if let Some(message) = links.admit(peer, address, &buffer[..len]) {
-            let can_wait = matches!(links.me.role, Role::Coordinator | Role::Relay) && message.can_wait();
+            let can_wait = links.me.role != Role::Aggregator && message.can_wait();
             links.inbox.push(peer, message, place.ok());
             if !can_wait && links.own_streams.is_none() {
                 links.waker.wake();

@@ -148,8 +148,8 @@ impl Links {
         let cannot_listen = || format!("{me} cannot listen on {address}");
         let listed = config.coordinators.iter().map(|node| (node.id, node.peer)).chain([(me, address)]);
         let mut socket = DeviceSocket::bind(address).with_context(cannot_listen)?;
-        if me.role == Role::Coordinator {
-            socket = socket.sorted(&[urgent::WAKES]).with_context(cannot_listen)?;
+        if matches!(me.role, Role::Coordinator | Role::Controller) {
+            socket = socket.sorted_in_bursts(&[urgent::WAKES]).with_context(cannot_listen)?;
         }
         let own_streams = (me.role == Role::Gateway).then(|| OwnStreams::new(socket.as_fd())).transpose()?;
         let links = Arc::new(Self {

@@ -58,6 +58,19 @@ fn a_datagram_counts_once_whatever_the_order_and_across_the_senders_restarts() {
 }
 
 #[test]
+fn a_datagram_that_wakes_may_overtake_any_number_that_wait() {
+    let secrets = cluster();
+    let mut opener = Sealer::new(CONTROLLER, secrets[&CONTROLLER].clone()).opener();
+    let mut sealer = Sealer::new(GATEWAY, secrets[&GATEWAY].clone());
+    let mut sealed = Vec::from_iter((0..400).map(|n| sealer.seal(CONTROLLER, b"same", n < 399).to_vec()));
+    sealed.rotate_right(1);
+    assert!(sealed.iter().all(|datagram| opener.open(datagram).is_ok()));
+    assert!(sealed.iter().all(|datagram| opener.open(datagram) == Err(Refused::Replayed)));
+    sealed[0][0] = sealed[1][0];
+    assert_eq!(opener.open(&sealed[0]), Err(Refused::Forged), "a replay as the other kind");
+}
+
+#[test]
 fn garbage_and_any_changed_bit_are_refused_and_change_nothing() {
     let secrets = cluster();
     let opener = std::cell::RefCell::new(Sealer::new(CONTROLLER, secrets[&CONTROLLER].clone()).opener());

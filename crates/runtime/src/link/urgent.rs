@@ -19,13 +19,13 @@ use super::{id_bytes, id_from_bytes};
 use crate::config::LinkSecrets;
 use crate::random;
 
-/// The two kinds. A coordinator has a socket for each, and is woken only by the first.
+/// The two kinds. A coordinator or controller has a socket for each, and is woken only by the first.
 pub const WAKES: u8 = 1;
 const WAITS: u8 = 2;
 const HEADER: usize = 22;
 const NONCE_AT: usize = 6;
 const TAG: usize = 16;
-/// The starts of one peer whose datagrams can't be replayed. Only whoever has its key can add one, of about 70 bytes.
+/// The starts of one peer whose datagrams can't be replayed. Only whoever has its key can add one, of about 100 bytes.
 const SESSIONS: usize = 1 << 18;
 
 /// A message of another link version might decode as something else, so it must not open.
@@ -109,7 +109,8 @@ pub struct Opener {
 
 struct Heard {
     key: [u8; 16],
-    sessions: FxHashMap<[u8; 8], Session>,
+    /// One for each kind, since any number of those that wait may be overtaken by one that wakes.
+    sessions: FxHashMap<[u8; 8], [Session; 2]>,
     /// In the order in which they were first heard, which no replay changes.
     starts: VecDeque<[u8; 8]>,
 }
@@ -125,7 +126,7 @@ impl Opener {
     pub fn open(&mut self, datagram: &[u8]) -> Result<(NodeId, &[u8]), Refused> {
         let (header, rest) = datagram.split_first_chunk::<HEADER>().ok_or(Refused::Forged)?;
         let (body, tag) = rest.split_last_chunk::<TAG>().ok_or(Refused::Forged)?;
-        let [WAKES | WAITS, low, high, role, index_low, index_high, nonce @ ..] = *header else {
+        let [kind @ (WAKES | WAITS), low, high, role, index_low, index_high, nonce @ ..] = *header else {
             return Err(Refused::Forged);
         };
         let from = id_from_bytes([role, index_low, index_high]).ok_or(Refused::Forged)?;
@@ -142,13 +143,13 @@ impl Opener {
             starts: VecDeque::new(),
         });
         let ([session, counter], _) = nonce.as_chunks::<8>() else { unreachable!("a nonce has 16 bytes") };
-        let fresh = heard.session(*session).is_new(u64::from_le_bytes(*counter));
+        let fresh = heard.session(*session)[usize::from(kind == WAITS)].is_new(u64::from_le_bytes(*counter));
         if fresh { Ok((from, &self.plain)) } else { Err(Refused::Replayed) }
     }
 }
 
 impl Heard {
-    fn session(&mut self, id: [u8; 8]) -> &mut Session {
+    fn session(&mut self, id: [u8; 8]) -> &mut [Session; 2] {
         if !self.sessions.contains_key(&id) {
             self.starts.push_back(id);
             if self.starts.len() > SESSIONS {

@@ -113,13 +113,17 @@ impl DeviceSocket {
 
     /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. The
     /// kernel also notes each arrival's time, for [`RecvBatch::iter_with_age`].
-    pub fn sorted(mut self, first_bytes: &'static [u8]) -> io::Result<Self> {
-        Arc::make_mut(&mut self.port).steering = Steering::FirstByte(first_bytes);
-        // The kernel would sort a merged burst by its first datagram alone.
+    pub fn sorted(self, first_bytes: &'static [u8]) -> io::Result<Self> {
         setsockopt(&self.as_fd(), sockopt::UdpGroSegment, &false)?;
-        let sorted = self.divided(first_bytes.len() + 1)?;
+        let sorted = self.sorted_in_bursts(first_bytes)?;
         sorted.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
         Ok(sorted)
+    }
+
+    /// [`Self::sorted`] without times, and with bursts left merged. A burst goes by its first datagram.
+    pub(crate) fn sorted_in_bursts(mut self, first_bytes: &'static [u8]) -> io::Result<Self> {
+        Arc::make_mut(&mut self.port).steering = Steering::FirstByte(first_bytes);
+        self.divided(first_bytes.len() + 1)
     }
 
     pub fn fds(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
