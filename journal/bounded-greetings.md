@@ -15,7 +15,7 @@ So a fault of the telemetry became a flood on the relays' links, just as a site'
 | | After, without the [reserve](#what-failed) | 35,000, 14,000 | 0 | 66 | 2.0 |
 
 Four further runs of `blackout` shared their cores with builds, and were void by far. Control returned unaided in all, and the later steps took 65 to 115 ms.
-The two without the reserve had lags of 387 and 477 ms, and 28 and 1,578 reversions. The two with it had 354 and 826 ms, 5 and 1,356 reversions, and peaks of 41,000. **So the final build has no valid run of it.**
+The two without the reserve had lags of 387 and 477 ms, and 28 and 1,578 reversions. The two with it had 354 and 826 ms, 5 and 1,356 reversions, and peaks of 41,000. [Valid runs](#the-blackout-on-an-idle-machine) came later.
 Where the lag was traced, it began as commands returned: every device then greets in each window, and gets a notice too.
 
 ## The roofline
@@ -93,3 +93,8 @@ Teams of six relays already shared a stretch of feeders, but their pairs alterna
 So the placement chooses pairs as before, and then deals them again so that equal ones are neighbours. Each pair keeps its load to within a feeder. That took the busiest of 402 relays to just over 1.2 times the mean, so a dealing is undone if it adds a sixteenth to its busiest relay, which leaves 1.14. The controller ends a range wherever the pair changes, unless that is too often.
 
 The price is a signature and an entry in the log for each stretch. With 60 relays there are 30, and 50 after a site's loss, where 7 or fewer did. Only tests of the placement, the ranges and the deterministic simulation have run it, and no drill has measured the bytes.
+
+## The blackout on an idle machine
+
+With the reserve of hellos, `blackout` had only void runs, some with reversions. On 32 idle cores of a Zen 3 it passed three times of three: twice at a9d61909, and once with [fewer wakings](wakings-are-not-the-cost.md).
+The simulator's lag was 1.1 ms, and the later steps took 61 to 66 ms. All relays together were offered at most 36,000 to 41,000 datagrams a second, and the busiest 15,000 to 17,000, for one second.

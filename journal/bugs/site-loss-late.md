@@ -75,3 +75,5 @@ At the other, the simulator ran up to 30 ms late too. So a relay is short of CPU
 
 The drill is the case `site-lost-direct`, which runs only by name.
 Two later runs shared their cores with builds, and were void and late even before the fault. So it is not known whether the relays' cheaper copies have ended this.
+
+On 32 idle cores of a Zen 3 it passed twice, with 80 and 83 ms. The case gives it four cores, on which it has not been played since.
