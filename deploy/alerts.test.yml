@@ -485,3 +485,13 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: 'ALERTS{alertname="NoRoomForCopies",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'nordlicht_device_buffer_capped{node="gateway:0"}', values: 0x10 }
+      - { series: 'nordlicht_device_buffer_capped{node="relay:0"}', values: 1x10 }
+    promql_expr_test:
+      - expr: 'ALERTS{alertname="BufferCapped"}'
+        eval_time: 6m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="BufferCapped",alertstate="firing",node="relay:0",severity="warning"}', value: 1 }

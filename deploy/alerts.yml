@@ -393,3 +393,11 @@ groups:
         annotations:
           summary: "The controller lacks the loads of feeders in region {{ $labels.region }}, and caps their push"
           runbook: docs/operate/runbook.md#feederscapped
+
+      - alert: BufferCapped
+        expr: max by (node) (nordlicht_device_buffer_capped) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The machine of {{ $labels.node }} allows too small a UDP buffer for a burst"
+          runbook: docs/operate/runbook.md#buffercapped

@@ -7,8 +7,6 @@ from pathlib import Path
 from signal import SIGKILL
 from typing import Any
 
-import duckdb
-
 from harness import Deployment, wait_for
 from harness.tools import Done, attempt, begin
 
@@ -49,6 +47,9 @@ def manifests(folder: str) -> list[Any]:
 
 
 def one(query: str) -> Any:
+    # Every case imports this module, and DuckDB starts threads.
+    import duckdb
+
     return duckdb.execute(query).fetchall()[0][0]
 
 

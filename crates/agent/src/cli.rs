@@ -105,6 +105,7 @@ async fn probe(appliances: Vec<Linked>) -> Result<ExitCode> {
 
 /// Ends at a signal or at the first failure, once every appliance is released.
 async fn serve(appliances: Vec<Linked>, door: Option<ocpp::Door>, state: Option<&Path>) -> Result<()> {
+    tokio::spawn(nordlicht_runtime::health::keep_beating());
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (end, mut ending) = watch::channel(());
     let chargers = Vec::from_iter(appliances.iter().filter_map(|Linked(_, link)| match link {

@@ -101,6 +101,7 @@ impl Concentrator<'_> {
         ];
         let (mut notices, mut complained) = (SendBatch::default(), Mono(0));
         loop {
+            nordlicht_runtime::health::beat();
             self.devices.recv(&mut arrived);
             let now = self.now();
             let mut directory = lock(&self.directory);

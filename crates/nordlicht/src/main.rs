@@ -1,11 +1,12 @@
 //! The `nordlicht` command line. Each crate brings its own subcommands.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
+use std::net::SocketAddr;
 use std::panic::PanicHookInfo;
 use std::process::ExitCode;
 
-use clap::Parser;
-use nordlicht_runtime::finish_logging;
+use clap::{Arg, CommandFactory, FromArgMatches, Parser, value_parser};
+use nordlicht_runtime::{finish_logging, health};
 
 /// It backs the heap with huge pages, and tables indexed by device are far larger than the TLB.
 #[global_allocator]
@@ -48,6 +49,29 @@ enum Cli {
     Simulator(nordlicht_simulator::cli::Command),
 }
 
+/// The subcommands that run until they are stopped, and save something first.
+const SERVERS: [&str; 6] = ["gateway", "aggregator", "controller", "relay", "coordinator", "agent"];
+/// Those that have nothing to save.
+const STATELESS_SERVERS: [&str; 3] = ["concentrator", "tunnel", "iec104"];
+
+/// Reads the command line, and gives a server what its supervisor needs.
+fn parse() -> anyhow::Result<Cli> {
+    let option =
+        Arg::new("health").long("health").value_name("ADDRESS").value_parser(value_parser!(SocketAddr));
+    let option =
+        option.help("Answer HTTP requests there with 200 while its main loop turns, and else with 503");
+    let add = |all: clap::Command, name| all.mut_subcommand(name, |server| server.arg(&option));
+    let matches = SERVERS.iter().chain(&STATELESS_SERVERS).fold(Cli::command(), add).get_matches();
+    let (name, options) = matches.subcommand().expect("clap requires one");
+    if STATELESS_SERVERS.contains(&name) {
+        health::end_on_signal()?;
+    }
+    if SERVERS.contains(&name) || STATELESS_SERVERS.contains(&name) {
+        options.get_one("health").copied().map(health::serve).transpose()?;
+    }
+    Ok(Cli::from_arg_matches(&matches)?)
+}
+
 fn main() -> ExitCode {
     // `is_x86_feature_detected!` would take the build's word for it.
     #[cfg(all(target_arch = "x86_64", target_feature = "aes"))]
@@ -59,7 +83,7 @@ fn main() -> ExitCode {
         return ExitCode::from(2);
     }
     std::panic::set_hook(Box::new(report_panic));
-    let outcome = match Cli::parse() {
+    let outcome = parse().and_then(|cli| match cli {
         Cli::Drill(command) => command.run(),
         Cli::Judge(command) => command.run(),
         Cli::Load(command) => command.run(),
@@ -76,7 +100,7 @@ fn main() -> ExitCode {
         Cli::Operator(command) => command.run(),
         Cli::Coordinator(command) => command.run(),
         Cli::Simulator(command) => command.run(),
-    };
+    });
     let outcome = outcome.and_then(|code| nordlicht_runtime::start_again_if_asked().map(|()| code));
     finish_logging(&outcome.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
     outcome.unwrap_or(ExitCode::from(2))

@@ -35,7 +35,7 @@ impl<'a> Source<'a> {
         toml::from_str(&self.text).map_err(|error| match error.message().trim() {
             "invalid socket address syntax" => self.error(
                 error.span(),
-                "write an IP address and a port, such as \"10.0.1.11:7000\"; host names are not resolved",
+                "write an IP address and a port, such as \"10.0.1.11:7000\"; only a node's `peer` and `public` take a host name",
             ),
             message => self.error(error.span(), without_keys(message)),
         })

@@ -13,6 +13,7 @@ mod drill;
 pub mod files;
 mod folder;
 mod folder_watch;
+pub mod health;
 mod last_version;
 mod legacy;
 mod link;

@@ -1,11 +1,12 @@
 //! SIGHUP: a node reads its files again, takes up its certificates, link keys and command key, and says what needs a restart.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use toml::Table;
 
 use crate::NodeConfig;
@@ -23,8 +24,8 @@ pub fn on_hangup(started: &NodeConfig, links: &Arc<Links>) -> Result<watch::Rece
         while signals.recv().await.is_some() {
             // A stalled disk must not hold up the links.
             let path = latest.borrow().path.clone();
-            let loaded = tokio::task::spawn_blocking(move || NodeConfig::load(&path)).await;
-            let (Ok(loaded), Some(links)) = (loaded, links.upgrade()) else { return };
+            let loaded = load_apart(path).await;
+            let Some(links) = links.upgrade() else { return };
             match loaded.and_then(|config| take_up(config, &latest, &links)) {
                 Ok(now) => match needing_restart(&started, &now).as_str() {
                     "" => tracing::info!("reloaded"),
@@ -35,6 +36,13 @@ pub fn on_hangup(started: &NodeConfig, links: &Arc<Links>) -> Result<watch::Rece
         }
     });
     Ok(reloads)
+}
+
+/// Tokio's own pool would panic if no thread can be started.
+async fn load_apart(path: PathBuf) -> Result<NodeConfig> {
+    let (post, loaded) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || _ = post.send(NodeConfig::load(&path)))?;
+    loaded.await?
 }
 
 fn take_up(config: NodeConfig, latest: &watch::Sender<NodeConfig>, links: &Links) -> Result<Table> {

@@ -37,6 +37,7 @@ pub async fn run(path: &Path) -> Result<()> {
     let (servers, room) = (watch::Sender::new(Servers::default()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
     servers.send_modify(|it| it.of_file = of_file);
     tokio::spawn(keep_asking(open_socket().context("cannot open a UDP socket")?, servers.clone()));
+    tokio::spawn(nordlicht_runtime::health::keep_beating());
     let mut refused = 0_u64;
     loop {
         let caller = tokio::select! {

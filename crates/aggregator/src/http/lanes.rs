@@ -1,9 +1,10 @@
 //! The threads for slow work. Each kind has its own, so that none waits behind another kind. All but that of the
 //! status have a low priority.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, RwLock, mpsc};
 use std::time::Duration;
 
+use anyhow::Context;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -28,9 +29,18 @@ static FREE: LazyLock<[Semaphore; 6]> = LazyLock::new(|| WIDTHS.map(Semaphore::n
 
 /// On a busy machine, a thread of low priority can wait for seconds. That is when the status is needed.
 static PROMPT: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_current_thread().thread_name("http-status").build().expect("it needs no driver")
+    let mut builder = Builder::new_current_thread();
+    builder
+        .thread_name("http-status")
+        .max_blocking_threads(1)
+        .thread_keep_alive(FOR_GOOD)
+        .build()
+        .expect("it needs no driver")
 });
 
+/// How long an idle thread is kept.
+pub const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+const START_PATIENCE: Duration = Duration::from_secs(60);
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The windows and commands of all pages in the making. Each takes up to 1.5 kB before its page is encoded.
@@ -41,6 +51,19 @@ const FEW_ROWS: usize = 1_000;
 impl Lane {
     pub fn threads() -> usize {
         WIDTHS.iter().sum()
+    }
+
+    /// Starts every thread of the `pool` and of the status. Later, a limit on threads may be used up, and Tokio
+    /// panics if it can start none.
+    pub fn start_threads(pool: &Runtime) -> anyhow::Result<()> {
+        let (gate, (post, started)) = (Arc::new(RwLock::new(())), mpsc::channel());
+        let _closed = gate.write();
+        for pool in std::iter::repeat_n(pool, Self::threads()).chain([&*PROMPT]) {
+            let (gate, post) = (gate.clone(), post.clone());
+            pool.spawn_blocking(move || drop((post.send(()), gate.read())));
+        }
+        let all = (0..=Self::threads()).try_for_each(|_| started.recv_timeout(START_PATIENCE));
+        all.context("cannot start a thread; raise the limit on processes")
     }
 
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -68,7 +91,7 @@ pub async fn reserve(rows: usize) -> Option<SemaphorePermit<'static>> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use futures_util::FutureExt;
 

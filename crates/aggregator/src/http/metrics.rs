@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
+use std::time::Duration;
 
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Basis, ByClass, LoadMark, Node, Region, SiteLoss};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Class;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -16,7 +18,10 @@ use super::auth::Viewer;
 use super::present::Present;
 use super::sight::Sight;
 use crate::{Copies, View};
+
 const LOW_ENDURANCE_MIN: f64 = 15.0;
+/// What a scrape's reply is left for its way.
+const REPLY_TIME: Duration = Duration::from_millis(150);
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -24,17 +29,26 @@ pub fn routes() -> Routes {
 
 /// Every node's counters and every region's current window, for Prometheus.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "text/plain")))]
-async fn metrics(caller: Viewer) -> impl IntoResponse {
+async fn metrics(caller: Viewer, headers: HeaderMap) -> impl IntoResponse {
     let mut families = Families::default();
     of_nodes(&caller.view, &mut families);
-    let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[]);
+    let present = timeout(patience(&headers), Present::of(&caller.api, &caller.view, Scope::Regions, &[]));
     let (present, copies) = tokio::join!(present, caller.api.calls.confirm(&caller.view));
     of_copies(&caller.view, &copies, &mut families);
     present
         .into_iter()
+        .flatten()
         .for_each(|present| of_windows(&caller.view, present, Sight::of(&caller.token), &mut families));
     families.add_reported(&caller.view.nodes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
+}
+
+/// How long the regions' windows may take. A scrape that times out loses the nodes' series too.
+fn patience(headers: &HeaderMap) -> Duration {
+    let seconds =
+        headers.get("x-prometheus-scrape-timeout-seconds").and_then(|it| it.to_str().ok()?.parse().ok());
+    let scrape = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    scrape.map_or(Duration::MAX, |scrape| scrape.saturating_sub(REPLY_TIME))
 }
 
 /// The lines of each metric, by its name. The format wants them together.

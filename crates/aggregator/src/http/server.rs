@@ -42,8 +42,10 @@ pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
         .enable_all()
         .max_blocking_threads(Lane::threads())
         .thread_name("http-query")
+        .thread_keep_alive(super::lanes::FOR_GOOD)
         .on_thread_start(yield_to_the_loop)
         .build()?;
+    Lane::start_threads(&runtime)?;
     runtime.spawn(super::peers::serve(api.clone()));
     let listener = runtime.block_on(async { listen(address) });
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;

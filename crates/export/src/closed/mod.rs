@@ -75,6 +75,7 @@ fn hour_of(window: Window) -> Window {
 
 impl Options {
     pub fn run(self) -> Result<ExitCode> {
+        nordlicht_runtime::health::end_on_signal()?;
         let client = self.cluster.client()?;
         let place = Place::open(&self.out)?;
         let (stock, roster) = retry(|_| Ok((client.stock()?, client.roster(&[])?)))?;

@@ -187,8 +187,8 @@ fn sites_that_only_look_different_need_force_and_a_host_name_is_explained() {
         with(peers, sites);
         assert!(fails(folder, "init c.toml --dir dir").contains("count as two sites"), "{sites:?}");
     }
-    with(["localhost:1", peers[1]], ["far", "far"]);
-    assert!(fails(folder, "init c.toml --dir dir").contains("host names are not resolved"));
+    with(["localhost", peers[1]], ["far", "far"]);
+    assert!(fails(folder, "init c.toml --dir dir").contains("a known host, and a port"));
     with(peers, ["far-1-12", "far-11-2"]);
     succeeds(folder, "init c.toml --dir dir");
 }

@@ -75,8 +75,10 @@ pub struct NodeSpec {
     #[serde(with = "node_id")]
     pub id: NodeId,
     /// Where other nodes reach it, by both UDP and TCP.
+    #[serde(deserialize_with = "super::host::address")]
     pub peer: SocketAddr,
     /// Where clients reach it: devices for a gateway or relay, HTTP for an aggregator.
+    #[serde(default, deserialize_with = "super::host::some_address")]
     pub public: Option<SocketAddr>,
     /// What it binds in place of `public`, when that address is a NAT's.
     pub listen: Option<SocketAddr>,

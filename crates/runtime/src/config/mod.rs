@@ -4,6 +4,7 @@ mod archive;
 mod check;
 mod cluster;
 mod concentrator;
+mod host;
 mod loopback;
 mod mistakes;
 mod node;

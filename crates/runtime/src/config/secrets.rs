@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::statvfs::{FsFlags, statvfs};
 use nordlicht_core::message::member::{CommandKeys, DeviceKeysHeld};
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, MasterKeys, SigningKey, VerifyingKey};
@@ -236,8 +237,9 @@ pub(crate) fn write_private(path: &Path, comment: &str, value: &impl Serialize) 
 pub(crate) fn read_private(path: &Path) -> Result<Source<'_>> {
     let source = Source::read(path)?;
     let metadata = path.metadata()?;
-    // systemd's credentials belong to root and reach the service by an ACL, which shows as group access.
-    let others = if metadata.uid() == 0 && metadata.gid() == 0 { 0o007 } else { 0o077 };
+    // Root hands secrets over by an ACL, which shows as group access, or to a container's group on a read-only mount.
+    let is_mounted = || statvfs(path).is_ok_and(|it| it.flags().contains(FsFlags::ST_RDONLY));
+    let others = if metadata.uid() == 0 && (metadata.gid() == 0 || is_mounted()) { 0o007 } else { 0o077 };
     ensure!(metadata.mode() & others == 0, "other users can read {0}; run chmod 600 {0}", path.display());
     let mut lines = source.text().lines();
     let has_end = lines.next().is_some_and(|first| first.ends_with(ENDS_SO));

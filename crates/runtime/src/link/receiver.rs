@@ -35,6 +35,7 @@ impl Receiver {
     }
 
     pub fn try_recv(&mut self) -> Option<(NodeId, Message)> {
+        crate::health::beat();
         if self.urgent.is_empty() && !self.drained {
             self.drained = self.links.own_streams.as_ref().is_some_and(|streams| !streams.poll());
             if !self.drained {

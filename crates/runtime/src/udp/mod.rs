@@ -71,6 +71,8 @@ pub struct DeviceSocket {
 struct Shared {
     /// Cleared when the network device turns out not to segment.
     segments: AtomicBool,
+    /// `net.core.rmem_max` allows less than was asked for.
+    is_buffer_capped: bool,
     counters: Counters,
 }
 
@@ -80,7 +82,10 @@ impl DeviceSocket {
         let port = Port::bind(address)?;
         port.receivers[0].set_recv_buffer_size(BUFFER_BYTES)?;
         let outlet = Outlet::new(port.receivers[0].clone(), BUFFER_BYTES, PATIENCE)?;
-        let shared = Shared { segments: AtomicBool::new(true), counters: Counters::default() };
+        // The kernel reports twice what it has granted.
+        let is_buffer_capped = port.receivers[0].recv_buffer_size()? / 2 < BUFFER_BYTES;
+        let shared =
+            Shared { segments: AtomicBool::new(true), is_buffer_capped, counters: Counters::default() };
         Ok(Self {
             port: Arc::new(port),
             outlet: Arc::new(outlet),
@@ -240,6 +245,7 @@ impl DeviceSocket {
 
     pub fn add_counters(&self, report: &mut Report) {
         self.add_counters_as("device", report);
+        report.gauges.insert("device_buffer_capped".to_owned(), self.shared.is_buffer_capped.into());
     }
 
     pub(crate) fn add_counters_as(&self, prefix: &str, report: &mut Report) {
