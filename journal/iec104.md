@@ -31,3 +31,10 @@ streamed windows, since they revise older ones. It had no quality flags and no c
 ## Not built
 
 Minutes of endurance, since the API has none yet. Double commands, scaled integers and interrogation groups, until someone needs them. Revocation lists for client certificates.
+
+## Windows, timers and the time zone are settings
+
+Partners agree on k, w and t1 to t3, and they were constants. A control room with w over 12 got 12 frames for each of its t2, and one
+on local time had every timed command refused. They are now options, with the standard's defaults. In the hour that comes twice, the
+tag's bit for summer time decides, and a time that the zone skips is invalid. `c104` tests k, t1, t3 and a fixed zone. A unit test
+has both changes of Oslo's clocks.

@@ -4,6 +4,7 @@ import signal
 import socket
 import ssl
 import subprocess
+from datetime import UTC, datetime, timedelta
 
 import c104
 
@@ -13,6 +14,7 @@ from .certificates import Identity
 from .master import CONFIRMED, TERMINATED, Master
 from .room import PORT, Room
 
+TESTFR_ACT, TESTFR_CON = bytes([0x68, 4, 0x43, 0, 0, 0]), 0x83
 STARTDT_ACT, STARTDT_CON = bytes.fromhex("680407000000"), bytes.fromhex("68040b000000")
 
 
@@ -127,6 +129,49 @@ class Station(Room):
         tls.set_certificate(room.certificate, room.key)
         tls.set_ca_certificate(ours.certificate)
         self.connect(tls=tls).wait_for("power_mw", -0.01, 3e-4, region=1)
+
+    def test_a_control_room_with_wide_windows_on_local_time(self) -> None:
+        """It acknowledges every 30 frames, or after minutes. With the standard's k, the station would stop at 12."""
+        points = "ioa,type,region,name\n101,M_ME_TF_1,0,frequency_hz\n151,C_SC_TA_1,0,arm\n"
+        (file := self.cluster.folder / "local.csv").write_text(points)
+        self.serve("--point-list", str(file), "--k", "40", "--t1", "250", "--zone", "Etc/GMT-3")
+        master = Master(PORT, points)
+        self.addCleanup(master.client.stop)
+        parameters = master.link.protocol_parameters
+        parameters.send_window_size, parameters.receive_window_size = 40, 30
+        parameters.message_timeout, parameters.confirm_interval, parameters.keep_alive_interval = 250, 240, 255
+        master.start_link()
+        master.wait_for("frequency_hz", 50, 0.001)
+        # c104 reads and writes every time tag as UTC.
+        ahead, tag = timedelta(hours=3), master.point("frequency_hz").recorded_at
+        assert tag
+        self.assertAlmostEqual(tag.timestamp(), (datetime.now(UTC) + ahead).timestamp(), delta=600)
+        for shift, is_confirmed in ((timedelta(), False), (ahead, True)):
+            master.point("arm").info = c104.SingleCmd(on=True, recorded_at=datetime.now(UTC) + shift)
+            self.assertEqual(master.point("arm").transmit(c104.Cot.ACTIVATION), is_confirmed)
+        self.assertEqual(self.unacknowledged_frames(), 40)
+
+    def unacknowledged_frames(self) -> int:
+        """How many the station sends for 50 interrogations, before it confirms a test."""
+        with socket.create_connection(("127.0.0.1", PORT), 30) as link, link.makefile("rb") as frames:
+            general = bytes([100, 1, 6, 0, 1, 0, 0, 0, 0, 20])
+            link.sendall(STARTDT_ACT + b"".join(bytes([0x68, 14, 2 * it, 0, 0, 0]) + general for it in range(50)))
+            count = 0
+            while (control := frames.read(frames.read(2)[1])[0]) != TESTFR_CON:
+                count += control & 1 == 0
+                if count == 1 and control & 1 == 0:
+                    link.sendall(TESTFR_ACT)
+            return count
+
+    def test_timers_come_from_the_options(self) -> None:
+        self.serve("--t3", "1", "--t1", "2", "--t2", "1")
+        # With the standard's, the test would come after 20 s, and the end 15 s later.
+        with socket.create_connection(("127.0.0.1", PORT), 14) as link:
+            self.assertEqual([link.recv(6), link.recv(6)], [TESTFR_ACT, b""])
+        for options, cause in ((["--w", "13"], "may not exceed"), (["--t2", "15"], "less"), (["--zone", "Oz"], "Oz")):
+            with self.assertRaises(subprocess.CalledProcessError) as refusal:
+                self.cluster.cli("iec104", *options)
+            self.assertIn(cause, refusal.exception.stderr)
 
     def test_it_listens_beyond_loopback_only_with_tls(self) -> None:
         with self.assertRaises(subprocess.CalledProcessError) as refusal:

@@ -9,7 +9,8 @@ use iec104::types::time::Cp56Time2a;
 use iec104::types::{GenericObject, InformationObjects as Objects, MEiNa1, MMeNc1, MMeTf1, MSpNa1, MSpTb1};
 use iec104::types_id::TypeId;
 use jiff::Timestamp;
-use jiff::tz::Offset;
+use jiff::civil::{Date, Time};
+use jiff::tz::{AmbiguousOffset, TimeZone};
 
 use crate::link::{Broken, MAX_ASDU_BYTES};
 use crate::picture::{Quality, Sample};
@@ -66,7 +67,7 @@ impl Request {
     }
 
     /// The object's address, and what it asks. None for a type that the station doesn't take.
-    pub fn object(&self) -> Option<(u32, Ask)> {
+    pub fn object(&self, zone: &TimeZone) -> Option<(u32, Ask)> {
         let switch = |sco: &Sco, time_ms| {
             let (value, is_select) =
                 (f32::from(u8::from(sco.scs == Spi::On)), sco.se == SelectExecute::Select);
@@ -82,16 +83,16 @@ impl Request {
                 (it[0].address, Ask::Interrogation { is_general: it[0].object.qoi == Qoi::Global })
             }
             Objects::CRdNa1(it) => (it[0].address, Ask::Read),
-            Objects::CCsNa1(it) => (it[0].address, Ask::Clock { time_ms: to_ms(&it[0].object.time) }),
+            Objects::CCsNa1(it) => (it[0].address, Ask::Clock { time_ms: to_ms(&it[0].object.time, zone) }),
             Objects::CTsTa1(it) => (it[0].address, Ask::Test),
             Objects::CScNa1(it) => (it[0].address, switch(&it[0].object.sco, None)),
             Objects::CScTa1(it) => {
-                (it[0].address, switch(&it[0].object.sco, Some(to_ms(&it[0].object.time))))
+                (it[0].address, switch(&it[0].object.sco, Some(to_ms(&it[0].object.time, zone))))
             }
             Objects::CSeNc1(it) => (it[0].address, setpoint(it[0].object.value, &it[0].object.qos, None)),
             Objects::CSeTc1(it) => (
                 it[0].address,
-                setpoint(it[0].object.value, &it[0].object.qos, Some(to_ms(&it[0].object.time))),
+                setpoint(it[0].object.value, &it[0].object.qos, Some(to_ms(&it[0].object.time, zone))),
             ),
             _ => return None,
         })
@@ -121,7 +122,7 @@ impl Heading {
         (MAX_ASDU_BYTES - HEADER_BYTES) / (ADDRESS_BYTES + self.type_id.size())
     }
 
-    pub fn values(self, samples: &[(u32, Sample)]) -> Vec<u8> {
+    pub fn values(self, samples: &[(u32, Sample)], zone: &TimeZone) -> Vec<u8> {
         macro_rules! objects {
             ($variant:ident, |$it:ident| $fields:tt) => {
                 Objects::$variant(
@@ -139,10 +140,10 @@ impl Heading {
         };
         self.encode(match self.type_id {
             TypeId::M_ME_TF_1 => {
-                objects!(MMeTf1, |it| { value: it.value, qds: qds(it), time: from_ms(it.time_ms) })
+                objects!(MMeTf1, |it| { value: it.value, qds: qds(it), time: from_ms(it.time_ms, zone) })
             }
             TypeId::M_ME_NC_1 => objects!(MMeNc1, |it| { value: it.value, qds: qds(it) }),
-            TypeId::M_SP_TB_1 => objects!(MSpTb1, |it| { siq: siq(it), time: from_ms(it.time_ms) }),
+            TypeId::M_SP_TB_1 => objects!(MSpTb1, |it| { siq: siq(it), time: from_ms(it.time_ms, zone) }),
             TypeId::M_SP_NA_1 => objects!(MSpNa1, |it| { siq: siq(it) }),
             other => unreachable!("no point sends {other:?}"),
         })
@@ -172,15 +173,14 @@ pub fn end_of_initialisation(station: u16) -> Vec<u8> {
     heading.encode(Objects::MEiNa1(vec![GenericObject { address: 0, object: MEiNa1::default() }]))
 }
 
-/// In UTC.
-pub fn from_ms(time_ms: Option<u64>) -> Cp56Time2a {
+pub fn from_ms(time_ms: Option<u64>, zone: &TimeZone) -> Cp56Time2a {
     let time = time_ms.and_then(|ms| Timestamp::from_millisecond(ms as i64).ok());
-    let civil = Offset::UTC.to_datetime(time.unwrap_or_default());
+    let civil = zone.to_datetime(time.unwrap_or_default());
     Cp56Time2a {
         ms: civil.second() as u16 * 1000 + civil.millisecond() as u16,
         iv: time.is_none(),
         min: civil.minute() as u8,
-        summer_time: false,
+        summer_time: zone.to_offset_info(time.unwrap_or_default()).dst().is_dst(),
         hour: civil.hour() as u8,
         weekday: civil.weekday().to_monday_one_offset() as u8,
         day: civil.day() as u8,
@@ -189,9 +189,36 @@ pub fn from_ms(time_ms: Option<u64>) -> Cp56Time2a {
     }
 }
 
-pub fn to_ms(time: &Cp56Time2a) -> Option<u64> {
-    let date = jiff::civil::Date::new(2000 + i16::from(time.year), time.month as i8, time.day as i8).ok()?;
-    let midnight = Offset::UTC.to_timestamp(date.into()).ok()?.as_millisecond() as u64;
-    let minutes = u64::from(time.hour) * 60 + u64::from(time.min);
-    (!time.iv).then_some(midnight + minutes * 60_000 + u64::from(time.ms))
+/// In the hour that comes twice, the bit for summer time says which is meant. None for a time that the zone skips.
+pub fn to_ms(time: &Cp56Time2a, zone: &TimeZone) -> Option<u64> {
+    let date = Date::new(2000 + i16::from(time.year), time.month as i8, time.day as i8).ok()?;
+    let minute = date.to_datetime(Time::new(time.hour as i8, time.min as i8, 0, 0).ok()?);
+    let offset = match zone.to_ambiguous_timestamp(minute).offset() {
+        AmbiguousOffset::Unambiguous { offset } => offset,
+        AmbiguousOffset::Fold { before, .. } if time.summer_time => before,
+        AmbiguousOffset::Fold { after, .. } => after,
+        AmbiguousOffset::Gap { .. } => return None,
+    };
+    (!time.iv).then_some(offset.to_timestamp(minute).ok()?.as_millisecond() as u64 + u64::from(time.ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn local_times_come_back_the_same_through_both_changes_of_the_clocks() {
+        let oslo = TimeZone::get("Europe/Oslo").unwrap();
+        for (utc, hour, is_summer) in [
+            ("2027-03-28T00:30:01.5Z", 1, false),
+            ("2027-03-28T01:30:01.5Z", 3, true),
+            ("2027-10-31T00:30:01.5Z", 2, true),
+            ("2027-10-31T01:30:01.5Z", 2, false),
+        ] {
+            let ms = Some(utc.parse::<Timestamp>().unwrap().as_millisecond() as u64);
+            let time = from_ms(ms, &oslo);
+            assert_eq!((time.hour, time.summer_time, to_ms(&time, &oslo)), (hour, is_summer, ms));
+            assert_eq!(to_ms(&Cp56Time2a { hour: 2, ..time }, &oslo).is_none(), hour != 2);
+        }
+    }
 }

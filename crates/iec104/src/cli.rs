@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::value_parser;
+use jiff::tz::TimeZone;
 use nordlicht_api::Target;
 use nordlicht_api::client::crypto;
 use nordlicht_runtime::{println, start_logging};
@@ -18,6 +20,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 use crate::cluster::Cluster;
+use crate::link::Timing;
 use crate::points::Points;
 use crate::station::Station;
 
@@ -51,6 +54,24 @@ pub struct Options {
     /// Also take setpoints that were not selected. Arming and the stop must always be
     #[arg(long)]
     direct_setpoints: bool,
+    /// How many frames the station sends before it waits for an acknowledgement
+    #[arg(long, value_name = "FRAMES", default_value_t = Timing::STANDARD.k, value_parser = value_parser!(u16).range(1..=32_767))]
+    k: u16,
+    /// After how many frames it acknowledges
+    #[arg(long, value_name = "FRAMES", default_value_t = Timing::STANDARD.w, value_parser = value_parser!(u16).range(1..=32_767))]
+    w: u16,
+    /// How long it waits for an acknowledgement
+    #[arg(long, value_name = "SECONDS", default_value_t = Timing::STANDARD.t1.as_secs(), value_parser = value_parser!(u64).range(1..=255))]
+    t1: u64,
+    /// How long its own acknowledgement may wait
+    #[arg(long, value_name = "SECONDS", default_value_t = Timing::STANDARD.t2.as_secs(), value_parser = value_parser!(u64).range(1..=255))]
+    t2: u64,
+    /// After how long a silence it tests the link
+    #[arg(long, value_name = "SECONDS", default_value_t = Timing::STANDARD.t3.as_secs(), value_parser = value_parser!(u64).range(1..=172_800))]
+    t3: u64,
+    /// The time zone of all time tags, such as Europe/Oslo. Etc/GMT-1 is its winter time all year
+    #[arg(long, default_value = "UTC", value_parser = TimeZone::get)]
+    zone: TimeZone,
     /// The station's certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires_all = ["tls_key", "tls_client_ca"])]
     tls_cert: Option<PathBuf>,
@@ -80,7 +101,9 @@ impl Command {
             "anyone who reaches {listen} could steer the fleet; give --tls-cert, --tls-key and --tls-client-ca, \
              or --without-tls in a closed network"
         );
-        let station = Station::new(options.station, options.point_list()?, options.direct_setpoints);
+        let timing = options.timing()?;
+        let mut station = Station::new(options.station, options.point_list()?, options.direct_setpoints);
+        (station.timing, station.zone) = (timing, options.zone);
         let cluster = Cluster { client: options.cluster.client()?, hold_s: options.hold_s };
         start_logging();
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -93,6 +116,17 @@ impl Command {
 }
 
 impl Options {
+    fn timing(&self) -> Result<Timing> {
+        let Self { k, w, t1, t2, t3, .. } = *self;
+        ensure!(w <= k, "--w ({w}) may not exceed --k ({k}), or a link with the same values waits for t2");
+        ensure!(
+            t2 < t1,
+            "--t2 ({t2}) must be less than --t1 ({t1}), or a link with the same values is closed"
+        );
+        let [t1, t2, t3] = [t1, t2, t3].map(Duration::from_secs);
+        Ok(Timing { k, w, t1, t2, t3 })
+    }
+
     fn point_list(&self) -> Result<Points> {
         let Some(path) = &self.point_list else {
             let regions = self.cluster.client()?.regions();

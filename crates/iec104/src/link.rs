@@ -3,16 +3,30 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// How many frames either side may send before one is acknowledged.
-pub const K: usize = 12;
-/// After how many frames received an acknowledgement is due.
-const W: u16 = 8;
-/// For the other side's acknowledgement of a frame or a test.
-pub const T1: Duration = Duration::from_secs(15);
-/// The longest that our own acknowledgement waits.
-const T2: Duration = Duration::from_secs(10);
-/// The silence after which the link is tested.
-pub const T3: Duration = Duration::from_secs(20);
+/// The windows and timers that both sides have agreed on.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    /// How many frames may be sent before one is acknowledged.
+    pub k: u16,
+    /// After how many frames received an acknowledgement is due.
+    pub w: u16,
+    /// For the other side's acknowledgement of a frame or a test.
+    pub t1: Duration,
+    /// The longest that our own acknowledgement waits.
+    pub t2: Duration,
+    /// The silence after which the link is tested.
+    pub t3: Duration,
+}
+
+impl Timing {
+    pub const STANDARD: Self = Self {
+        k: 12,
+        w: 8,
+        t1: Duration::from_secs(15),
+        t2: Duration::from_secs(10),
+        t3: Duration::from_secs(20),
+    };
+}
 
 pub const START: u8 = 0x68;
 const CONTROL_BYTES: usize = 4;
@@ -38,7 +52,7 @@ pub enum Broken {
     AckedUnsent,
     #[error("it sent data without STARTDT, or after another link had started")]
     NotStarted,
-    #[error("it acknowledged nothing for {} s", T1.as_secs())]
+    #[error("it acknowledged nothing within t1")]
     Silent,
     #[error("it asks faster than it takes the answers")]
     Flooding,
@@ -61,6 +75,7 @@ enum Transfer {
 /// Give it the connection's bytes with [`Self::receive`], drain [`Self::next_event`], and call [`Self::tick`] a few
 /// times a second. Write what [`Self::take_output`] returns. After an error, close the connection.
 pub struct Link {
+    timing: Timing,
     input: VecDeque<u8>,
     output: Vec<u8>,
     transfer: Transfer,
@@ -76,8 +91,9 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, timing: Timing) -> Self {
         Self {
+            timing,
             input: VecDeque::new(),
             output: Vec::new(),
             transfer: Transfer::Stopped,
@@ -105,13 +121,14 @@ impl Link {
     }
 
     pub fn tick(&mut self, now: Instant) -> Result<(), Broken> {
-        if self.unacked_out.front().into_iter().chain(&self.tested).any(|sent| now - *sent >= T1) {
+        if self.unacked_out.front().into_iter().chain(&self.tested).any(|sent| now - *sent >= self.timing.t1)
+        {
             return Err(Broken::Silent);
         }
-        if self.unacked_in.is_some_and(|(_, since)| now - since >= T2) {
+        if self.unacked_in.is_some_and(|(_, since)| now - since >= self.timing.t2) {
             self.acknowledge();
         }
-        if self.tested.is_none() && now - self.heard >= T3 {
+        if self.tested.is_none() && now - self.heard >= self.timing.t3 {
             self.tested = Some(now);
             self.send_control(TESTFR_ACT);
         }
@@ -119,7 +136,7 @@ impl Link {
     }
 
     pub fn can_send(&self) -> bool {
-        self.transfer == Transfer::Started && self.unacked_out.len() < K
+        self.transfer == Transfer::Started && self.unacked_out.len() < self.timing.k.into()
     }
 
     pub fn send(&mut self, now: Instant, asdu: &[u8]) {
@@ -194,7 +211,7 @@ impl Link {
         self.next_in = (self.next_in + 1) & SEQUENCE_MASK;
         let (count, _) = self.unacked_in.get_or_insert((0, now));
         *count += 1;
-        if *count >= W {
+        if *count >= self.timing.w {
             self.acknowledge();
         }
         Ok(())

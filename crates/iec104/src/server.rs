@@ -16,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::cluster::{Cluster, News};
-use crate::link::{Broken, T1};
+use crate::link::Broken;
 use crate::station::{LinkId, Now, Station};
 
 const MAX_LINKS: usize = 8;
@@ -42,7 +42,7 @@ struct Peer {
 
 pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Station, cluster: Cluster) -> ! {
     let ((post_event, mut events), (post_news, mut news)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
-    tokio::spawn(accept(listener, tls, post_event));
+    tokio::spawn(accept(listener, tls, station.timing.t1, post_event));
     cluster.watch(&post_news);
     let (mut server, mut ticks) = (Server { station, peers: BTreeMap::new() }, interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -56,6 +56,7 @@ pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Stati
             cluster.give(order, &post_news);
         }
         server.flush();
+        nordlicht_runtime::health::beat();
     }
 }
 
@@ -114,7 +115,12 @@ impl Server {
     }
 }
 
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, events: Sender<(LinkId, Event)>) {
+async fn accept(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    t1: Duration,
+    events: Sender<(LinkId, Event)>,
+) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     for id in 0.. {
         let permit = handshakes.clone().acquire_owned().await;
@@ -128,7 +134,7 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, events: Sender<
             let stream = timeout(HANDSHAKE, secure(tcp, tls)).await.map_err(io::Error::from).flatten();
             drop(permit);
             match stream {
-                Ok((stream, socket)) => carry(stream, socket, id, address, events).await,
+                Ok((stream, socket)) => carry(stream, socket, id, address, t1, events).await,
                 Err(error) => tracing::warn!("refused {address}: {error}"),
             }
         });
@@ -157,6 +163,7 @@ async fn carry(
     socket: net::TcpStream,
     id: LinkId,
     address: SocketAddr,
+    t1: Duration,
     events: Sender<(LinkId, Event)>,
 ) {
     let ((output, mut outputs), mut buffer) = (mpsc::channel::<Vec<u8>>(QUEUE), [0; 4096]);
@@ -170,8 +177,8 @@ async fn carry(
                 biased;
                 bytes = outputs.recv() => {
                     let Some(bytes) = bytes else { return io::Result::Ok(()) };
-                    timeout(T1, stream.write_all(&bytes)).await??;
-                    timeout(T1, stream.flush()).await??;
+                    timeout(t1, stream.write_all(&bytes)).await??;
+                    timeout(t1, stream.flush()).await??;
                 }
                 read = stream.read(&mut buffer) => match read? {
                     0 => return Err(io::Error::other("it has hung up")),
@@ -205,7 +212,7 @@ mod tests {
         let (listener, (post, mut events)) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::channel(QUEUE));
         let mut room = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        tokio::spawn(accept(listener, None, post));
+        tokio::spawn(accept(listener, None, HANDSHAKE, post));
         let _link = events.recv().await;
         // The station has only this thread.
         room.write_all(b"a command").unwrap();

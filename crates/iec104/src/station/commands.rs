@@ -90,7 +90,7 @@ impl Commands {
             _ if request.is_test => return refuse("it is marked as a test"),
             _ if !value.is_finite() => return refuse("its value is no number"),
             _ if time_ms.is_some_and(|it| !now.agrees_with(it)) => {
-                return refuse("its time is not the present, in UTC");
+                return refuse("its time is not the present, in the station's --zone");
             }
             _ if is_select => {
                 self.selections

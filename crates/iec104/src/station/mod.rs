@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use iec104::cot::Cot;
 use iec104::types_id::TypeId;
+use jiff::tz::TimeZone;
 
 use self::commands::Commands;
 pub use self::commands::{Order, Outcome, Subject};
 use crate::asdu::{self, Ask, BROADCAST, Heading, Request};
-use crate::link::{Broken, Event, Link};
+use crate::link::{Broken, Event, Link, Timing};
 use crate::picture::{Picture, Sample};
 use crate::points::{Points, Signal};
 
@@ -61,6 +62,10 @@ pub struct Station {
     address: u16,
     points: Points,
     pub picture: Picture,
+    /// For the links that are opened from now on.
+    pub timing: Timing,
+    /// That of all time tags.
+    pub zone: TimeZone,
     links: BTreeMap<LinkId, Link>,
     started: Option<LinkId>,
     has_announced: bool,
@@ -78,6 +83,8 @@ impl Station {
             address,
             points,
             picture: Picture::default(),
+            timing: Timing::STANDARD,
+            zone: TimeZone::UTC,
             links: BTreeMap::new(),
             started: None,
             has_announced: false,
@@ -89,7 +96,7 @@ impl Station {
     }
 
     pub fn open(&mut self, now: Now, id: LinkId) {
-        self.links.insert(id, Link::new(now.steady));
+        self.links.insert(id, Link::new(now.steady, self.timing));
     }
 
     pub fn close(&mut self, id: LinkId) {
@@ -162,7 +169,7 @@ impl Station {
         if request.station != self.address {
             return Err(Cot::UnknownAsduAddress);
         }
-        let (address, ask) = request.object().ok_or(Cot::UnknownType)?;
+        let (address, ask) = request.object(&self.zone).ok_or(Cot::UnknownType)?;
         let mirror = |cause| Answer::Ready(request.answer(cause, true));
         let heading = |type_id, cause| Heading {
             type_id,
@@ -211,7 +218,7 @@ impl Station {
             Answer::Ready(bytes) => bytes,
             Answer::Values(heading, addresses) => {
                 let sample = |address| Some((address, self.picture.sample(now, &self.points.0[&address])?));
-                heading.values(&Vec::from_iter(addresses.into_iter().filter_map(sample)))
+                heading.values(&Vec::from_iter(addresses.into_iter().filter_map(sample)), &self.zone)
             }
         })
     }
@@ -240,6 +247,6 @@ impl Station {
         let samples = Vec::from_iter(samples.map(|(point, sample)| (point.address, sample)));
         self.next_address = point.address + 1;
         self.sent.extend(samples.iter().map(|(address, sample)| (*address, (*sample, now))));
-        Some(heading.values(&samples))
+        Some(heading.values(&samples, &self.zone))
     }
 }

@@ -10,6 +10,9 @@ use crate::link::*;
 use crate::picture::{Quality, TOPICAL, VALID};
 use crate::points::Control;
 
+const K: usize = 12;
+const T1: Duration = Duration::from_secs(15);
+const T3: Duration = Duration::from_secs(20);
 /// 2027-01-15T08:00:00Z, a Friday.
 const NOON_MS: u64 = 1_800_000_000_000;
 const FREQUENCY: u32 = 101;
@@ -401,7 +404,7 @@ fn a_timed_command_and_a_clock_must_be_of_the_present() {
     for (ms, cause) in
         [(NOON_MS - 9_000, 7), (NOON_MS - 11_000, 7 | NEGATIVE), (NOON_MS + 3_600_000, 7 | NEGATIVE)]
     {
-        let time = asdu::from_ms(Some(ms)).to_bytes();
+        let time = asdu::from_ms(Some(ms), &TimeZone::UTC).to_bytes();
         assert_eq!(bench.ask(&request(58, 6, STOP, &[&[SELECT | 1][..], &time].concat())), [cause]);
         assert_eq!(bench.ask(&request(103, 6, 0, &time)), [cause]);
     }
@@ -412,7 +415,7 @@ fn a_time_tag_dates_a_setpoint_but_never_before_the_last_of_its_point() {
     let points = Points::from_csv(b"ioa,type,region,name\n150,C_SE_TC_1,0,setpoint_mw").unwrap();
     let mut bench = Bench::with(points, true);
     let [first, second] = [1000, 8000].map(|behind_ms| {
-        let time = asdu::from_ms(Some(NOON_MS - behind_ms)).to_bytes();
+        let time = asdu::from_ms(Some(NOON_MS - behind_ms), &TimeZone::UTC).to_bytes();
         bench.ask(&request(63, 6, 150, &[&[0; 5][..], &time].concat()));
         let order = bench.station.next_order().unwrap();
         bench.station.on_outcome(order.subject, Outcome::Done);
