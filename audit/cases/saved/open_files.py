@@ -142,6 +142,9 @@ def manifest_names_losses_and_no_outage(stage: Stage) -> Wrong | None:
     cluster.end_nodes(SIGKILL, *gateways)
     wait_for("the gateways to count as down", lambda: not cluster.get("/v1/stock")["gateways"])
     checks = {"an outage fails": attempt(cluster, *final).code == 2, "it writes no hour": not manifests("lake")}
+    forced = attempt(cluster, *("forced" if word == "lake" else word for word in final), "--allow-missing")
+    causes = {it["cause"] for hour in manifests("forced") for it in hour["losses"]}
+    checks["unless that is allowed"] = (forced.code, causes) == (1, {"out_of_reach"})
     doomed = [file for name in gateways for file in (cluster.home(name) / "data").glob(f"readings-{start // 200}-*")]
     need(doomed, "no file begins with the hour")
     until = int(doomed[0].name.split("-")[2]) * 200

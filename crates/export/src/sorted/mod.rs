@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::Roster;
+use nordlicht_core::catalogue::ARCHIVE;
 use nordlicht_core::roster::Term;
 use nordlicht_store::{Block, Row};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, WINDOW_MS, Window};
@@ -159,6 +160,8 @@ impl Part<'_> {
             let holders = placement.into_iter().flat_map(|placement| &placement.read_from);
             holders.for_each(|gateway| sources.entry(*gateway).or_default().push(feeder));
         }
+        // An owner is named even while it is down. The counts then show what only it has.
+        sources.retain(|gateway, _| *gateway == ARCHIVE || published.stock.gateways.contains(gateway));
         if is_thorough {
             sources.extend(published.stock.gateways.iter().map(|gateway| (*gateway, self.feeders.to_vec())));
         }
