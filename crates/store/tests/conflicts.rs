@@ -190,6 +190,22 @@ fn the_totals_that_a_sealed_block_states_are_those_of_its_readings() {
 }
 
 #[test]
+fn readings_without_a_frequency_are_sealed_as_they_are_and_counted_apart() {
+    for (one_in, seats) in [(1, 1000), (3, 1000), (3, 10)] {
+        let mut rows = distinct(&large_feeder(1));
+        rows.retain(|row| row.seat < seats);
+        let lacking = rows.iter_mut().filter(|row| row.seat % one_in == 0);
+        let lacking = lacking.map(|row| row.values.frequency_mhz = Values::NO_FREQUENCY).count() as u32;
+        let sum_mhz = rows.iter().filter_map(|row| row.values.frequency()).map(u64::from).sum();
+        let page = sealed_page(blocks(&rows, 700));
+        let sum = Totals::sum(count(page.blocks.clone()).unwrap().iter().map(|it| it.totals));
+        assert_eq!((sum.without_frequency, sum.frequency_sum_mhz), (lacking, sum_mhz));
+        let unpacked = page.blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap());
+        assert_eq!(rows_of(unpacked), distinct(&rows));
+    }
+}
+
+#[test]
 fn carried_readings_count_in_all_totals_but_the_median() {
     let row = |(window, seat)| {
         let [new, old] = [49_800, 50_000].map(|mhz| Values::new(100, mhz, State(0)));

@@ -206,3 +206,13 @@ fn fcr_d_recharges_by_a_fifth_and_a_battery_that_is_small_both_ways_rests_half_f
     assert!(small.run(3 * 3600, 50_000)[3600..].iter().all(|watts| *watts == 0));
     assert!((2e6..2.1e6).contains(&small.stored_wh));
 }
+
+#[test]
+fn without_an_estimate_nothing_answers_the_frequency_or_is_logged_as_given_and_a_hold_goes_on_afterwards() {
+    let mut plant = Plant::selling(&[(Product::FcrN, 1), (Product::Ffr, 2), (Product::AfrrUp, 3)], 1);
+    assert_eq!(plant.response_mw([49_500]), [3]);
+    let call = Call::of((&plant.settings, 0), ClusterTime(1), None, &mut plant.state, Capacity::default);
+    assert_eq!((call.droop, call.response_w, call.is_held()), (0, 0, false));
+    assert_eq!(Vec::from_iter(call.by_product().iter().map(|it| it.product)), [Product::AfrrUp]);
+    assert_eq!(plant.response_mw([49_900]), [3]);
+}
