@@ -29,3 +29,7 @@ Other roles keep their reading on the links' thread, since a large roster or sna
 ## A mistake
 
 For a while a queue counted its messages' capacity, not their length. A vector that has just grown has twice its length, so the queue refused messages at half its size. A new test of order found it, by hanging.
+
+## What it gained
+
+It was not timed by itself. By the profile above it saves up to 50 of 590 ns with a million devices, and about half as much with two.

@@ -37,3 +37,9 @@ These are two profiles of gateways with 71,000 devices and 171 feeders each, on 
 | Sealing acks, encoding and drafting, which did not change | 28 | 22 |
 
 Scaled, that is about 17 ns with a million devices, where 40 had been estimated.
+
+## What went wrong
+
+The deterministic test of a 10 s pause at 70% load then failed: live readings were acked within 1 s again after 4.6 s, where it had been 0.2, and the limit is 3.
+I had judged the acks' slack by calm runs and by arithmetic. The test passes with "Let a commit take its old readings while the thread keeps up, and let no ack wait without slack" and the commits before it. Which of those mends it was not traced.
+Acks and windows in calm were measured only with up to 71,000 devices on a gateway.
