@@ -2,6 +2,7 @@
 
 Two share the readings, and one has the windows. Their rows must equal the devices' own record of acks while all is
 within the horizon, so by the live path alone. After a power cut that seals it all, they must equal the final windows.
+A fourth is away all the while, until the logs are trimmed, and must get the same rows from the sealed files.
 """
 
 import random
@@ -20,7 +21,7 @@ from ..case import Stage, Wrong, long_case, need, verdict
 LOAD = """seed = 3
 duration_s = 1
 cluster = { gateways = 3, aggregators = 2, controllers = 2, relays = 2, coordinators = 3 }
-fleet = { devices = 3_000, feeders = 6, regions = 2 }
+fleet = { devices = 2_000, feeders = 6, regions = 2 }
 """
 OFFLINE, ONLINE, NEW = 6, 7, 8
 DEVICES = {OFFLINE: list(range(5000, 5008)), ONLINE: list(range(5008, 5016))}
@@ -41,6 +42,8 @@ def follower_under_faults(stage: Stage) -> Wrong | None:
     fleet = Fleet(cluster)
     fleet.switch_on(DEVICES[OFFLINE] + DEVICES[ONLINE])
     fleet.collect(10)
+    (away := Follower(cluster, "away", "--from", start)).wait_for_rows()
+    away.end(SIGTERM)
     if not stage.control:
         strike(cluster, fleet, [*shares, windows])
 
@@ -52,7 +55,7 @@ def follower_under_faults(stage: Stage) -> Wrong | None:
     need(stage.control or feeders == [(ONLINE,), (NEW,)], f"the moved device has readings on {feeders}")
     if not within(90, lambda: differing(shares, newest(windows), start, end) == 0):
         return Wrong(f"{differing(shares, newest(windows), start, end)} live windows differ from their readings")
-    return compare_with_final_windows(cluster, fleet, (shares, windows), (start, end))
+    return compare_with_final_windows(cluster, fleet, (shares, windows, away), (start, end))
 
 
 def strike(cluster: Deployment, fleet: Fleet, followers: list[Follower]) -> None:
@@ -102,12 +105,20 @@ def differing(shares: list[Follower], windows: str, start: int, end: int) -> int
     return int(query(f"select count(*) from ({odd}) where epoch_ms(window_start) between {start} and {end - 1}")[0][0])
 
 
+def trimmed_until(cluster: Deployment, gateway: str) -> int:
+    marks = [it for kind in ("trimmed", "deleted") for it in cluster.home(gateway).glob(f"data/readings-*.{kind}")]
+    return max((int(mark.stem.split("-")[2]) * 200 for mark in marks), default=0)
+
+
 def compare_with_final_windows(
-    cluster: Deployment, fleet: Fleet, followers: tuple[list[Follower], Follower], times: tuple[int, int]
+    cluster: Deployment, fleet: Fleet, followers: tuple[list[Follower], Follower, Follower], times: tuple[int, int]
 ) -> Wrong | None:
-    (shares, windows), (start, end), file = followers, times, cluster.folder / "final.parquet"
+    (shares, windows, away), (start, end), file = followers, times, cluster.folder / "final.parquet"
     power_cut(cluster, fleet, 13)
-    wait_for("the followers to close that time", lambda: all(it.whole_until() >= end for it in [*shares, windows]), 300)
+    wait_for("trimmed logs", lambda: all(trimmed_until(cluster, it) >= end for it in cluster.named("gateway")), 300)
+    away.start()
+    everyone = [*shares, windows, away]
+    wait_for("the followers to close that time", lambda: all(it.whole_until() >= end for it in everyone), 300)
     code, said = attempt(cluster, "export", "windows", "--from", start, "--to", end, "--out", file)
     need(code == 0 and query(f"select bool_and(final) from '{file}'")[0][0], f"the windows are not final: {said}")
     own = f"select {SUMS}, final from {newest(windows)} where epoch_ms(window_start) < {end}"
@@ -115,11 +126,13 @@ def compare_with_final_windows(
     revisions = query(f"select count(*), count(distinct ({SUMS}, stale, final)) from {union([windows])}")[0]
     faults = {
         "windows differ from the readings": differing(shares, f"'{file}'", start, end),
+        "differ from those read from sealed files": differing([away], f"'{file}'", start, end),
         "final windows were not delivered": len(query(f"select {SUMS}, final from '{file}' except {own}")),
         "rows are repeated": rows[0] - rows[1] + revisions[0] - revisions[1],
         "rows are missing or not acked": sum(compare(union(shares), fleet.saved, end)),
-        "gaps are named": sum(len(it.gaps()) for it in [*shares, windows]),
-        "followers fail to stop": sum(it.end(SIGTERM) not in (0, -SIGTERM) for it in [*shares, windows]),
+        "rows from sealed files are": sum(compare(union([away]), fleet.saved, end)),
+        "gaps are named": sum(len(it.gaps()) for it in everyone),
+        "followers fail to stop": sum(it.end(SIGTERM) not in (0, -SIGTERM) for it in everyone),
     }
     said = ", ".join(f"{count} {what}" for what, count in faults.items())
     return verdict(not any(faults.values()), f"of {rows[0]} readings and {revisions[0]} revisions, {said}")

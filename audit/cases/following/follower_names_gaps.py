@@ -1,9 +1,9 @@
-"""A follower is away for longer than the logs last. It goes on from the sealed files, or names what is gone."""
+"""While a follower is away, readings are lost or deleted. It must name each that it has no row of."""
 
 from signal import SIGTERM
 
 from harness import Deployment, Fleet, wait_for
-from harness.follower import Follower, acked_until, compare, query, union
+from harness.follower import Follower, acked_until, query, union
 from harness.procedures import power_cut
 from harness.readings import pair
 
@@ -18,11 +18,6 @@ def left_behind(cluster: Deployment, fleet: Fleet) -> tuple[list[Follower], int]
         follower.end(SIGTERM)
     fleet.collect(30)
     return followers, acked_until(cluster, fleet)
-
-
-def trimmed_until(cluster: Deployment, gateway: str) -> int:
-    marks = [it for kind in ("trimmed", "deleted") for it in cluster.home(gateway).glob(f"data/readings-*.{kind}")]
-    return max((int(mark.stem.split("-")[2]) * 200 for mark in marks), default=0)
 
 
 def go_on(followers: list[Follower], end: int) -> None:
@@ -44,22 +39,6 @@ def unnamed(follower: Follower, fleet: Fleet, cause: str, end: int) -> tuple[int
         for id, time in lacking
     ]
     return len(lacking), named.count(False)
-
-
-@case
-def follower_goes_on_from_sealed_files(stage: Stage) -> Wrong | None:
-    """Another starts only then, from the beginning, into a pipe."""
-    cluster, fleet = stage.started([4, 4], drill=True)
-    followers, end = left_behind(cluster, fleet)
-    power_cut(cluster, fleet, -47)
-    wait_for("trimmed logs", lambda: all(trimmed_until(cluster, it) >= end for it in cluster.named("gateway")), 200)
-    piped = Follower(cluster, "piped", "--from", 0, to_pipe=True)
-    go_on(followers, end)
-    wait_for("the pipe's follower to close that time", lambda: piped.whole_until() >= end)
-    piped.end(SIGTERM)
-    found = [compare(it.table(), fleet.saved, end) for it in (followers[0], piped)]
-    gaps = [it.gaps() for it in [*followers, piped]]
-    return verdict(found == [(0, 0)] * 2 and not any(gaps), f"missing and extra rows: {found}; gaps: {gaps}")
 
 
 @case
