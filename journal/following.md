@@ -60,3 +60,19 @@ A loss doesn't stop the follower, as it does an export. A stopped follower loses
 
 They use the documented contract: the regions' live stream names what has changed, and those ranges are read in postcard. The feeders' stream would be 25 MB of JSON a second for 2,400 feeders, and still need the ranges for backlogs.
 A window's last delivered revision takes 4 bytes until it is final. Spans close one by one, so a gateway that stays away keeps only its own 10 minutes open. No event says that a window is final, so the open minutes are read every 10 s.
+
+## What went wrong
+
+| Bug | Found by | Cause, and the fix |
+|---|---|---|
+| With `--from 0`, a follower of a cluster under 30 s old ended with "the cluster's time has gone back" | Three cases, once the machine was quick enough to start them in time | The audit skips to the cluster's first possible reading, which then lies inside the horizon. That time counts as closed too |
+| After one feeder's loss, the other feeders of its region stayed open for good | `follower-names-lost-readings` | I had taken `unknown` windows to be counted sooner or later. An aggregator that has missed a time with a loss never counts it. There the catalogue's word decides, as for deleted windows |
+| A window that stopped being stale with the same revision came again only as `final` | The outside check, plan `late-holder`: 93 windows | A stream tells of the end of a doubt only if it has carried the doubt itself, which a restarted follower's has not. Unsure windows are read again every 2 s, and changed minutes beyond the horizon every 10 s |
+| An old cursor from a backup replaced later files with other rows | The outside check | It is refused while a later file is there |
+| Backlogs that keep revising the oldest windows would have starved newer revisions | Reading | They are read in turns |
+
+## What stands in the way
+
+- Revised windows are named by region and as one range, so backlogs in every region make a follower of windows read the whole horizon again and again. The logs' indexes name the feeder, and could replace the stream for an analyst's token.
+- A lost reading that turns up after its gap was named is not delivered.
+- A file every 2 s is 43,200 a day, whatever the fleet's size.
