@@ -18,7 +18,7 @@ Three questions have separate answers. None of the rivals below was built: their
 | Poll each gateway's count and fingerprint of each 10 s | Two gateways' marks of the present span are equal only by luck |
 | **List each log's index from a position, and fetch chosen blocks** | Chosen. 27 bytes for a block of 3,300 readings. A position counts only for the boot that gave it, and is never saved |
 
-Listing and fetching are two steps, since a new copy's refill puts 10 minutes of known blocks into its log: about 1 GB of blocks, but 7 MB of index.
+Listing and fetching are two steps, since a new copy's refill puts 10 minutes of known blocks into its log: about 1.2 GB of blocks, but 7 MB of index.
 
 ## What is safely saved?
 
@@ -38,7 +38,7 @@ A block that only one log lists may still be acked: the other gateway is dead, o
 | A time | Backlogs are older than it |
 | The files themselves | Users take them away, and a pipe has none |
 | A bit for each seat and slot, in a journal | 160 MB for the horizon. But two devices with one id can both be acked for one slot, and a bit can't say which was delivered. A sum of fingerprints could, by a search over 2^k choices |
-| **The delivered blocks, in the gateways' own store** | Chosen. `Store::unite` already keeps each reading once, whatever its grouping and across power cuts. The rows are the tail of that log, so the cursor is one position, which names its log. It costs 2 bytes a reading on disk for 11 minutes |
+| **The delivered blocks, in the gateways' own store** | Chosen. `Store::unite` already keeps each reading once, whatever its grouping and across power cuts. The rows are the tail of that log, so the cursor is one position, which names its log. It costs 2.9 bytes a reading on disk for 11 to 13 minutes: 4.5 GB |
 
 So the follower is a third copy. Anything may put blocks into it, any number of times, and only the audit decides when a time is done: once it is past the horizon, its windows are not stale, and the copy has as many readings as they count.
 The same audit fetches from sealed files and the archive, so going on after a week is the code that runs every 10 s. The quick path can lose any block, and only time is lost.
@@ -61,6 +61,28 @@ A loss doesn't stop the follower, as it does an export. A stopped follower loses
 They use the documented contract: the regions' live stream names what has changed, and those ranges are read in postcard. The feeders' stream would be 25 MB of JSON a second for 2,400 feeders, and still need the ranges for backlogs.
 A window's last delivered revision takes 4 bytes until it is final. Spans close one by one, so a gateway that stays away keeps only its own 10 minutes open. No event says that a window is final, so the open minutes are read every 10 s.
 
+## Measured
+
+With `drills/follow` and a release build, on 32 vCPUs of an AMD EPYC, in turns. Two drills ran side by side, on 14 and 18 of them, and the host withheld at most 1 s of each run.
+Every drill passed, and no window of any run differed from the devices' record of acks.
+
+| 2 million readings a second, 240 feeders | Without a follower | With one |
+|---|---|---|
+| Gateways, ns a reading | 194.3, 193.8, 191.6 | 199.8, 192.0, 195.5 |
+| Aggregators | 42.8, 45.7, 46.7 | 54.4, 52.4, 55.1 |
+| Ack p99, ms | 897, 897, 897 | 897, 897, 897 |
+| Loop p99, ms | 62.6, 66.8, 64.0 | 61.6, 62.8, 61.0 |
+
+| The follower, on two cores | ns a reading | Most memory, MB | A window's last row after its last ack: p99 and most, s |
+|---|---|---|---|
+| `followed` | 195, 177, 178 | 137, 146, 130 | 2.4 to 2.6; 2.7 |
+| `followed-faults` | 202, 197 | 153, 136 | 2.8; 3.2 |
+| `followed` with a million devices, so 5 million a second | 177, 176 | 204, 170 | 3.0; 3.3 |
+| `followed-faults`, `--windows` | 22, 23 | 456, 438 | 2.7 to 2.8; 3.8 |
+
+The gateways' rise, 1% between the medians, is within their spread. The aggregators pass the blocks on, for 9 ns. Two cores would be full at about 11 million readings a second. A file takes 3.8 bytes a reading.
+The runs last under a minute, so they lack the bits of a whole horizon: 160 MB more by calculation, and bounded at 256.
+
 ## What went wrong
 
 | Bug | Found by | Cause, and the fix |
@@ -74,5 +96,6 @@ A window's last delivered revision takes 4 bytes until it is final. Spans close 
 ## What stands in the way
 
 - Revised windows are named by region and as one range, so backlogs in every region make a follower of windows read the whole horizon again and again. The logs' indexes name the feeder, and could replace the stream for an analyst's token.
+- A follower of windows holds up to 600,000 rows of 330 bytes, in two or three copies. It was not measured with 2,400 feeders, where it may pass 1 GB.
 - A lost reading that turns up after its gap was named is not delivered.
 - A file every 2 s is 43,200 a day, whatever the fleet's size.
