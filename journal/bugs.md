@@ -36,6 +36,7 @@
 - [relief-overloads-beside-offline-inverters](bugs/relief-overloads-beside-offline-inverters.md): What is left is an assumption, and is marked.
 - [rollback-unnoticed](bugs/rollback-unnoticed.md): The cases `rollback-unnoticed` and `rollback-lifts-stop` show what is fixed.
 - [stall-leaves-liars-alone](bugs/stall-leaves-liars-alone.md): a feeder with 49% of a region's meters lies for 200 ms in every 400, and the region got a false activation.
+- [late-votes-keep-ended-activation](bugs/late-votes-keep-ended-activation.md): votes that were late and then stalled kept an activation for up to 453 ms after its cause had ended.
 - [survivors-wait-a-minute](bugs/survivors-wait-a-minute.md): It is what island-collapse-blinds-region has left.
 - [time-wrong-after-blackout](bugs/time-wrong-after-blackout.md): votes that were 0.5 s late set cluster time back against right wall clocks.
 - [torn-tail-unnoticed](bugs/torn-tail-unnoticed.md): after a blackout, a log without its last 6 s passed for whole while the other holder was away: two copies, and short windows, pages and exports, all unmarked.

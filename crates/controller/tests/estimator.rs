@@ -536,6 +536,16 @@ fn however_few_meters_are_left_they_keep_no_activation_that_has_lost_its_cause()
 }
 
 #[test]
+fn late_votes_that_stall_keep_no_activation_that_has_lost_its_cause() {
+    for (seed, stall_ms) in (0..).zip((2000..2200).step_by(20)) {
+        let world = World { clogs_ms: 1900, stall: (stall_ms, 200), ..World::new(seed, 4000) };
+        let estimates = world.run(2700, |ms| if (700.0..2000.0).contains(&ms) { -300.0 } else { 0.0 });
+        let last_ms = estimates.iter().rposition(|it| it.is_some_and(|mhz| mhz < -150)).unwrap();
+        assert!((2000..2300).contains(&last_ms), "a stall at {stall_ms}: {last_ms}");
+    }
+}
+
+#[test]
 fn liars_that_nudge_a_small_region_do_not_silence_its_quiet_meters() {
     const NOISY: MeterKind = MeterKind { step_mhz: 20.0, noise_mhz: 10.0, ..COARSE };
     for seed in 0..40 {

@@ -236,11 +236,15 @@ impl Estimator {
             self.take_polls(Voters::All(POLL_VOTES), now_us);
         }
         if is_due(POLLS_TO_A_CENSUS * poll_us) {
-            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.is_clear;
+            let is_old = |known_us: u64| now_us.abs_diff(known_us) > HEARD_US / 2;
+            // A census without polls takes the votes for calm, and would renew an activation that late ones have denied.
+            let renews_activation = self.census.known_us.is_some_and(is_old)
+                && self.members.estimate_mhz.abs_diff(NOMINAL_MHZ) > NEAR_MHZ;
+            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.is_clear || renews_activation;
             if polls {
                 self.take_polls(Voters::All(usize::MAX), now_us);
             }
-            if polls || self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2) {
+            if polls || self.census.known_us.is_none_or(is_old) {
                 self.take_census(now_us, polls);
             }
         }

@@ -101,6 +101,8 @@ pub struct World {
     pub reorder: f64,
     /// From this time on, and for this long, all devices stand still. Then they catch up.
     pub stall: (u64, u64),
+    /// From this time on the links clog: each millisecond adds 0.7 ms to every vote's way, up to 200 ms.
+    pub clogs_ms: u64,
     /// The controller hears nothing before.
     pub starts_ms: u64,
     /// Another takes its place then, which knows nothing.
@@ -139,6 +141,7 @@ impl World {
             drift_ms: 0.0,
             reorder: 0.0,
             stall: (0, 0),
+            clogs_ms: u64::MAX,
             starts_ms: 0,
             restarts_ms: None,
             lets_rest: true,
@@ -166,6 +169,7 @@ impl World {
             dead_relays: (later(self.dead_relays.0), self.dead_relays.1),
             deaf_relay_ms: later(self.deaf_relay_ms),
             stall: (later(self.stall.0), self.stall.1),
+            clogs_ms: later(self.clogs_ms),
             starts_ms: later(self.starts_ms),
             unheeded_ms: later(self.unheeded_ms),
             standby: self.standby.map(|(from_ms, until_ms)| (later(from_ms), later(until_ms))),
@@ -312,6 +316,7 @@ impl World {
         let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
         let is_spared = device.is_bad && self.bad.is_some_and(|bad| bad.who == Who::OneUnstalledFeeder);
         let sent = if stall.contains(&at) && !is_spared { stall.end } else { at };
+        let sent = sent + ((at - self.clogs_ms as f64) * 0.7).clamp(0.0, 200.0);
         let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
         if self.reorder > 0.0 && rng.random_bool(self.reorder) {
             arrives += 15.0;
