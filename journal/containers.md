@@ -15,6 +15,9 @@ A trial called Kubernetes impossible as shipped. Scripts that imitated a contain
 | `/metrics` could outlast a scrape of 2 s, and lose every series | It waited for silent owners, and then for a window | It gives up on the regions 150 ms before the timeout that Prometheus sends |
 | A roll could not replace an untrusted API certificate before systemd 260 | A reload keeps the old credentials | `deploy/machines` restarts that aggregator. The stand-in for systemd no longer reloads |
 
+The first case for `/metrics` paused both owners and allowed 1.5 s. The old code passed it too, since it finds them silent after 0.6 s. The case now
+gives a scrape 0.2 s, and judges by the series that come. The overrun of a scrape of 2 s was read from the code, and never seen.
+
 A gateway whose disk fails to mount still doesn't start under systemd. The manual says so, and the pods do likewise for a missing folder.
 
 ## Host names

@@ -9,7 +9,7 @@ import time
 import urllib.parse
 import urllib.request
 from datetime import date, timedelta
-from signal import SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from harness import Deployment, Fleet, wait_for, within
 from harness.cluster import Json
@@ -17,7 +17,7 @@ from harness.container import Container, Image
 from harness.procedures import edit
 from harness.tools import attempt
 
-from ..case import ROOT, Stage, Wrong, case, need, timed_case, verdict
+from ..case import ROOT, Stage, Wrong, case, need, verdict
 
 USER = 65532
 EDGES = """[[tunnel]]\nname = "a"\npublic = "127.0.9.1:8443"
@@ -142,17 +142,26 @@ def stuck_process_fails_its_check(stage: Stage) -> Wrong | None:
     return verdict(before == 503 and within(60, lambda: check() == 200), f"it answers {before}, and then {check()}")
 
 
-@timed_case
+@case
 def metrics_outlast_their_scrape(stage: Stage) -> Wrong | None:
     """Both owners of a region hang. A third aggregator must give what it has before the scraper gives up."""
     cluster, _ = stage.started([5], sites={"aggregator": [0, 1, 2]})
     owners = [f"aggregator:{it}" for it in cluster.get("/v1/regions/0")["aggregators"]]
     need(len(others := set(cluster.apis) - set(owners)) == 1, f"the owners are {owners}")
-    headers = {"Authorization": f"Bearer {cluster.token}", "X-Prometheus-Scrape-Timeout-Seconds": "0.7"}
+    headers = {"Authorization": f"Bearer {cluster.token}", "X-Prometheus-Scrape-Timeout-Seconds": "0.2"}
     request = urllib.request.Request(cluster.apis[others.pop()] + "/metrics", headers=headers)
-    for name in () if stage.control else owners:
-        cluster.running[name].send_signal(SIGSTOP)
-    began = time.monotonic()
-    with cluster.http.open(request, timeout=20) as reply:
-        text, took = reply.read().decode(), time.monotonic() - began
-    return verdict("nordlicht_node_up" in text and took < 1.5, f"{len(text)} bytes came after {took:.1f} s")
+
+    def gives_up_on_the_region() -> bool:
+        """Not if it has found the owners silent before the request came, so this may take several tries."""
+        time.sleep(1)
+        for name in owners:
+            cluster.running[name].send_signal(SIGSTOP)
+        try:
+            with cluster.http.open(request, timeout=20) as reply:
+                text = reply.read().decode()
+        finally:
+            for name in owners:
+                cluster.running[name].send_signal(SIGCONT)
+        return "nordlicht_node_up" in text and "nordlicht_region_epoch" not in text
+
+    return verdict(any(gives_up_on_the_region() for _ in range(10)), "ten scrapes of 0.2 s all waited for the region")
