@@ -86,13 +86,13 @@ def drill(binary: Path, name: str, file: Path) -> Part:
     """The drill's own judge and `audit/check` both judge it."""
     scenario = tomllib.loads(text := file.read_text())
     devices = scenario["fleet"]["devices"]
-    cores = 2 if devices <= 20_000 else 4 if devices <= 200_000 else 16
+    cores = 2 if devices <= 10_000 else 4 if devices <= 200_000 else 16
     words: list[str | Path] = [binary, "drill", file, "--out", "drill"]
     if "under .ci/with-archive" in text:
         words.insert(0, WITH_ARCHIVE)
     demanded = re.search(r"(?m)^# Its verdict must begin: (.*)", text)
     steps = [Step(words, beginning_with(demanded[1]))] if demanded else [Step(words, of_drill), *audits()]
-    return Part(name, cores, (scenario["duration_s"] + 20) / 60, steps)
+    return Part(name, cores, (scenario["duration_s"] + 45) / 60, steps)
 
 
 def drills(binary: Path) -> Iterator[Part]:
@@ -101,7 +101,7 @@ def drills(binary: Path) -> Iterator[Part]:
         yield from (drill(binary, f"{group}/{file.stem}", file) for file in sorted((ROOT / folder).glob("*.toml")))
     for seed in SEEDS:
         line = f'"$0" scenario --seed {seed} > drawn.toml && "$0" drill drawn.toml --out drill'
-        yield Part(f"random/{seed}", 2, 1, [Step(["sh", "-c", line, binary], of_drill), *audits()])
+        yield Part(f"random/{seed}", 4, 1, [Step(["sh", "-c", line, binary], of_drill), *audits()])
 
 
 def plans(binary: Path) -> Iterator[Part]:

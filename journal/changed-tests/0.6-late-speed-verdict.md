@@ -36,3 +36,12 @@ These are the commits from "Take a round's samples in three short loops" to "Say
 |---|---|
 | "Let a concentrator bundle readings for 72 ms" | Accepted as a change of the product, whose constant the simulator shares. Devices still send at their samples, and the wait is in the acks' and windows' figures. It also halves the simulator's sweeps and datagrams, so a part of that gain is not the simulator's own. Concentrators of 0.5.1 keep their 36 ms, and cost a gateway more |
 | The links' test polls for a relay's bulk messages to a gateway | Accepted, since the gateway is no longer meant to wake for those. No test bounds how long they may wait |
+
+## Later changes
+
+| Change | Verdict |
+|---|---|
+| "Seal a flood's readings together, let naps outlast the longer bundles" | Accepted. A flood keeps the same readings, and its test has one more case. A device must now be quiet for longer to nap, which costs the simulator more. The deleted `large` was ignored, and only for measuring |
+| "Wake a controller only for what is urgent" | It only adds tests |
+| "Run in containers" | Accepted. A host name is now resolved, so the test of that mistake uses an address without a port. The stand-in for systemd no longer reloads a unit, as its version 252 can't |
+| "Make IEC 104's windows, timers and time zone settings" | Accepted. The old tests keep the standard's figures |
