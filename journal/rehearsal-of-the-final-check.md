@@ -67,9 +67,12 @@ All plans had seed 1. "Held" means that every check held but `on-time`, which wa
 | d11faa95 with two later commits of the simulator, optimised | Plan `coordinators` | Held |
 | | Seeds 9102 and 9104; 9101; 9103 | Void and safe; too late to start; **not safe,** by the false activation |
 | a00cd6f0 and a build of the follower, debug, under a load of 400 | Plans `coordinators`, `late-holder`, `open-files` | **Failed** `settles` before any fault. The check's own devices were starved, and covered under 30%. Two further plans were ended unjudged |
-| a00cd6f0, debug | `audit/upgrade`, without an archive | **Failed.** Nothing had changed after the upgrade. After the last power cut the coordinators took 66 s to replay their log, and the cluster was not well within 90 s. The debug build's new invariants may be the cause. Not traced |
+| a00cd6f0, debug | `audit/upgrade`, without an archive | **Failed.** Nothing had changed after the upgrade. After the last power cut the coordinators took 66 s to replay their log, and the cluster was not well within 90 s. The load was about 200. Not traced |
 | 092744e8, debug | Plans `late-holder`, `open-files` | Held |
-LATEST
+| | `audit/roll` from 0.5.1, with 3,600 devices | **Failed,** though safe: 57 of 105 orders were refused, three aggregators' stops took over 10 s, and the windows could not be read back. Nine debug nodes shared two crowded cores, of which an aggregator got a tenth. Another such run was ended unjudged |
+| de57bac0, debug | Plan `quick` | Held |
+| | Plan `sites` | Ended unjudged after 240 s, which was all the time that its cores were lent for |
+| | **An easier roll** from 0.5.1, on four cores of its own: one round, 2,400 devices and 12 feeders | Void by 2.5 ms of lag, and safe, live and on time. No order of 163 was refused |
 
 ## As a user, from the manual alone
 
@@ -86,5 +89,5 @@ LATEST
 - The plans `away`, `batches`, `cuts`, `dead-disks`, `horizon`, `keys`, `long`, `missed-restores`, `mixed`, `moves`, `old-roster`, `resting`, `rolling`, `roster`, `split` and `unreadable`.
 - All 122 drills of `audit/scenarios`, the 10 large ones, and 20 of the 28 in `drills/field`.
 - The cases that judge speed, and `planted/run`. So `audit/run` has never started those two kinds of part, nor the roll and the upgrade, which were started by hand.
-- A roll with busy gateways. Theirs were 14% busy.
+- A roll with busy gateways. Theirs were at most 14% busy.
 - Containers beyond making the image and the objects from the manual, which worked. IEC 104 for a region without a frequency.

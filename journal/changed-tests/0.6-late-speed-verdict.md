@@ -45,3 +45,5 @@ These are the commits from "Take a round's samples in three short loops" to "Say
 | "Wake a controller only for what is urgent" | It only adds tests |
 | "Run in containers" | Accepted. A host name is now resolved, so the test of that mistake uses an address without a port. The stand-in for systemd no longer reloads a unit, as its version 252 can't |
 | "Make IEC 104's windows, timers and time zone settings" | Accepted. The old tests keep the standard's figures |
+| "Read from sealed files in the case of a follower under faults" | Accepted. The deleted case's demand has moved into the other. A follower that starts from the beginning into a pipe is no longer played on sealed files, and the background has 2,000 devices, not 3,000 |
+| "Judge a short scrape by its series" | **Looser in one way.** It no longer bounds the time of the answer, and one good scrape in ten passes. Accepted, since a test in CI may judge no speed, and its author says that the old code fails it |
