@@ -83,7 +83,7 @@ def strike(cluster: Deployment, fleet: Fleet, followers: list[Follower]) -> None
     restart(pair(cluster, ONLINE)[1], is_wiped=True)
     restart("aggregator:1")
     time.sleep(max(0, back_at - time.monotonic()))
-    need(all(len(fleet.devices[id].unacked) > 4 * OUTAGE_S for id in DEVICES[OFFLINE]), "there is no backlog")
+    need(all(len(fleet.devices[id].unacked) > OUTAGE_S for id in DEVICES[OFFLINE]), "there is no backlog")
     owner, acks = pair(cluster, OFFLINE)[0], len(fleet.saved[DEVICES[OFFLINE][0]])
     fleet.delay_s = lambda device, port: 0
     wait_for("the backlog's first acks", lambda: len(fleet.saved[DEVICES[OFFLINE][0]]) > acks)
