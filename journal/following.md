@@ -83,6 +83,9 @@ Every drill passed, and no window of any run differed from the devices' record o
 The gateways' rise, 1% between the medians, is within their spread. The aggregators pass the blocks on, for 9 ns. Two cores would be full at about 11 million readings a second. A file takes 3.8 bytes a reading.
 The runs last under a minute, so they lack the bits of a whole horizon: 160 MB more by calculation, and bounded at 256.
 
+The cases pass the horizon by a leap of the clocks. One run did it in real time: 28 minutes beside `nordlicht up` with 2,000 devices, in a debug build on a machine that starved them all.
+The 7,864,703 rows of the closed time had the count and the hash of an export of that time, and the cursor stayed under 24 MB from the eleventh minute on.
+
 ## What went wrong
 
 | Bug | Found by | Cause, and the fix |
