@@ -70,7 +70,9 @@ All plans had seed 1. "Held" means that every check held but `on-time`, which wa
 | a00cd6f0, debug | `audit/upgrade`, without an archive | **Failed.** Nothing had changed after the upgrade. After the last power cut the coordinators took 66 s to replay their log, and the cluster was not well within 90 s. The load was about 200. Not traced |
 | 092744e8, debug | Plans `late-holder`, `open-files` | Held |
 | | `audit/roll` from 0.5.1, with 3,600 devices | **Failed,** though safe: 57 of 105 orders were refused, three aggregators' stops took over 10 s, and the windows could not be read back. Nine debug nodes shared two crowded cores, of which an aggregator got a tenth. Another such run was ended unjudged |
-| de57bac0, debug | Plan `quick` | Held |
+| | `audit/upgrade` from 0.5.1, after one minute in place of 13 | Passed: 510,320 readings |
+| de57bac0, debug | Plans `batches`, `moves`, `quick` | Held |
+| | Plan `old-roster` | **Failed** `marks`: 11 answers were `stale` for a `handover` while feeders moved back, the first 3.2 s after a cut had ended, where 3 s are allowed. That errs on the safe side, as in [the last check](checks-of-the-speed-work.md). Not traced |
 | | Plan `sites` | Ended unjudged after 240 s, which was all the time that its cores were lent for |
 | | **An easier roll** from 0.5.1, on four cores of its own: one round, 2,400 devices and 12 feeders | Void by 2.5 ms of lag, and safe, live and on time. No order of 163 was refused |
 
@@ -85,9 +87,9 @@ All plans had seed 1. "Held" means that every check held but `on-time`, which wa
 
 ## Not played
 
-- Any run on the last changes to the gateway's lane and the placement, and any optimised build with the gateway's new live path.
-- The plans `away`, `batches`, `cuts`, `dead-disks`, `horizon`, `keys`, `long`, `missed-restores`, `mixed`, `moves`, `old-roster`, `resting`, `rolling`, `roster`, `split` and `unreadable`.
+- Any build after de57bac0, and any optimised build with the gateway's new live path.
+- The plans `away`, `cuts`, `dead-disks`, `horizon`, `keys`, `long`, `missed-restores`, `mixed`, `resting`, `rolling`, `roster`, `sites`, `split` and `unreadable`.
 - All 122 drills of `audit/scenarios`, the 10 large ones, and 20 of the 28 in `drills/field`.
-- The cases that judge speed, and `planted/run`. So `audit/run` has never started those two kinds of part, nor the roll and the upgrade, which were started by hand.
+- The cases that judge speed, and `planted/run`. So `audit/run` has never played those two kinds of part to a verdict, nor the roll and the upgrade, which were started by hand.
 - A roll with busy gateways. Theirs were at most 14% busy.
 - Containers beyond making the image and the objects from the manual, which worked. IEC 104 for a region without a frequency.

@@ -18,7 +18,8 @@ from .results import Result
 HUNG = 4
 """A step is ended after so many times its part's minutes, and five more."""
 FINDING = re.compile(
-    r"(?m)^(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:) .*"
+    r"(?m)^ *(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:"
+    r"|NORDLICHT_0_[0-9]) .*"
 )
 
 

@@ -47,3 +47,7 @@ These are the commits from "Take a round's samples in three short loops" to "Say
 | "Make IEC 104's windows, timers and time zone settings" | Accepted. The old tests keep the standard's figures |
 | "Read from sealed files in the case of a follower under faults" | Accepted. The deleted case's demand has moved into the other. A follower that starts from the beginning into a pipe is no longer played on sealed files, and the background has 2,000 devices, not 3,000 |
 | "Judge a short scrape by its series" | **Looser in one way.** It no longer bounds the time of the answer, and one good scrape in ten passes. Accepted, since a test in CI may judge no speed, and its author says that the old code fails it |
+| "Bundle readings for 36 ms again" | It takes back the longer bundles above. The product changed, and not the overload test that failed |
+| "Let devices that are held up skip samples during the follower's outage" | Accepted. It lowers a condition of the set-up, from four unacked readings a second to one. Every acked reading is still compared |
+
+The reading ends at e207f4ff.
