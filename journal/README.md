@@ -35,6 +35,11 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The cipher for several keys at once](cipher-for-many-keys.md)
 - [Prefetches that the processor drops](dropped-prefetches.md)
 - [Halving the gateway again: a miss](gateway-trains.md)
+- [Real loads before the work](loads-before-work.md)
+- [A gateway reads its own streams](fewer-wakings.md)
+- [Bundles of 72 ms](longer-bundles.md)
+- [Where an aggregator's time goes](aggregator-cost.md)
+- [Fewer wakings, and the order of a step's copies](wakings-are-not-the-cost.md)
 
 ## Devices
 
@@ -49,6 +54,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A way through firewalls](tunnel.md)
 - [When a lane turns to a tunnel](tunnel-lanes.md)
 - [A NAT that remembers a dead path](dead-flows.md)
+- [One agent for 2,000 inverters](agent-for-a-park.md)
+- [OCPP chargers](ocpp.md)
 
 ## Saving readings
 
@@ -71,6 +78,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [No count falls silently](no-count-falls.md)
 - [A folder that went back, with no witness](unwitnessed-setback.md)
 - [The aggregators keep memos too](aggregators-keep-memos.md)
+- [Uploads that are retried, checksums, and keys that expire](archive-credentials.md)
 
 ## Windows and the API
 
@@ -97,6 +105,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [One verdict on delivery](delivery.md)
 - [How a file says what it may lack](caveats.md)
 - [What lies between a client and the aggregators](between-client-and-aggregator.md)
+- [Following every reading](following.md)
+- [Open files: `export --final`, `--device` and `energy`](open-files.md)
 
 ## Control
 
@@ -123,6 +133,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Steering on the joined load](joined-steering.md)
 - [Publishing a feeder's least and most load](feeders-at-risk.md)
 - [The quorum is logged](logged-quorum.md)
+- [Regions of slow meters](slow-regions.md)
 
 ## Orders, time and restores
 
@@ -140,6 +151,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Rolling upgrades and reloads](rolling-upgrades.md)
 - [The roster never goes back](roster-never-goes-back.md)
 - [Previews of orders](previews.md)
+- [The coordinator in three crates](coordinator-crates.md)
 
 ## Placement and overload
 
@@ -174,6 +186,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Losing a site, on separate machines](sites-on-machines.md)
 - [The slowest steps of 0.5](slowest-steps.md)
 - [Figures of release 0.2 on separate machines](scale-0.2.md)
+- [Separate machines, after the greetings were bounded](separate-machines-again.md)
+- [Containers](containers.md)
 
 ## Testing
 
