@@ -9,7 +9,7 @@ use crate::fallback::is_any;
 use crate::{DeviceTime, Lane};
 
 /// Longer than a gateway's failover, and than an overloaded gateway takes over an ack.
-const PATIENCE_MS: u64 = 10_000;
+const CHANGE_PORT_AFTER_MS: u64 = 10_000;
 
 /// Watches the port of one [`Lane`]. Tell it of every datagram that the lane sends or receives by UDP.
 ///
@@ -28,7 +28,7 @@ impl PortWatch {
         if !Lane::asks(frame) {
             return false;
         }
-        let is_over = self.since.is_some_and(|since| now.ms_since(since) >= PATIENCE_MS);
+        let is_over = self.since.is_some_and(|since| now.ms_since(since) >= CHANGE_PORT_AFTER_MS);
         // One dead relay leaves half of the hellos answered. A flashed relay, on a new flow, answers a fifth at most.
         let is_dead = is_over && self.welcomes < self.asked.div_ceil(3);
         if is_over {

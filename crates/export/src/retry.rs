@@ -6,7 +6,7 @@ use anyhow::Result;
 use nordlicht_api::client::Error;
 
 /// Longer than the 25 s for which an aggregator that has just started repairs its command log.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const RETRY_FOR: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// An answer that may be short, and may be whole once a gateway or aggregator has caught up.
@@ -26,7 +26,7 @@ pub fn is_passing(error: &anyhow::Error) -> bool {
 
 /// Repeats `attempt` while its error [is passing](is_passing). Its argument says whether it has failed before.
 pub fn retry<T>(attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
-    retry_for(PATIENCE, attempt)
+    retry_for(RETRY_FOR, attempt)
 }
 
 /// It tries a second time even without any `patience`.

@@ -11,7 +11,7 @@ use nordlicht_runtime::{ClusterDir, ask_coordinator};
 
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(2);
 const ELECTION_PAUSE: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(10);
+const ALL_TRIES_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the map version from which the order holds.
 pub fn by_coordinators(dir: &Path, order: &Order, force: bool) -> Result<u64> {
@@ -23,7 +23,7 @@ pub fn by_coordinators(dir: &Path, order: &Order, force: bool) -> Result<u64> {
         (Precondition { seen: 0, force, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();
     let (mut rotation, mut cause) = (0, String::new());
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < ALL_TRIES_TIMEOUT {
         let coordinator = coordinators[rotation % coordinators.len()];
         let request =
             AdminMessage::Request { id, token: token.clone(), request: request.clone(), precondition };

@@ -9,16 +9,18 @@ use nordlicht_core::products::LONGEST_ENDURANCE_MIN;
 use nordlicht_core::{NodeState, Role};
 
 /// Long enough for a cluster that has just been started to publish its first window.
-const PATIENCE: Duration = Duration::from_secs(3);
+const WAIT_FOR_A_FIRST_WINDOW: Duration = Duration::from_secs(3);
 
 /// For so long, an aggregator goes by what a gateway or coordinator last said.
 const REPORTS_LAST_MS: u64 = 1000;
 
 pub fn fetch(client: &Client) -> Result<Status, Error> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + WAIT_FOR_A_FIRST_WINDOW;
     loop {
         match client.status() {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => std::thread::sleep(PATIENCE / 20),
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => {
+                std::thread::sleep(WAIT_FOR_A_FIRST_WINDOW / 20)
+            }
             outcome => return outcome,
         }
     }
@@ -56,7 +58,7 @@ pub fn await_spare(client: &Client, seconds: u32) -> anyhow::Result<Status> {
             nordlicht_runtime::eprintln!("waiting: {reasons}");
             told = reasons;
         }
-        std::thread::sleep(PATIENCE / 10);
+        std::thread::sleep(WAIT_FOR_A_FIRST_WINDOW / 10);
     }
 }
 

@@ -22,7 +22,7 @@ use super::{Index, LogId, Vote};
 use crate::{Seen, TOGETHER};
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
-const PATIENCE: Duration = Duration::from_millis(250);
+const WAIT_FOR_ALL_VOTERS: Duration = Duration::from_millis(250);
 /// How long to wait for the rest before a start that needs a `resume`, since coordinators that were stopped one after
 /// the other mostly return so too. Nothing is commanded meanwhile, and an order waits for longer than this.
 const STRAGGLERS: Duration = Duration::from_secs(10);
@@ -179,7 +179,12 @@ impl Guard {
     }
 
     pub fn whose_log(&self, now: Mono, own: &LogStatus) -> Verdict {
-        judge(own, &self.recent(now).collect(), self.configured.len(), now.since(self.started) < PATIENCE)
+        judge(
+            own,
+            &self.recent(now).collect(),
+            self.configured.len(),
+            now.since(self.started) < WAIT_FOR_ALL_VOTERS,
+        )
     }
 
     fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &LogStatus)> {
@@ -195,7 +200,7 @@ impl Guard {
                 || others.any(|other| Origin::differ(one.origin, other.origin))
         };
         let known = self.recent(now).filter(|answer| !differs(answer)).chain([(self.me, own)]).collect();
-        let poll = Poll { known, seen, has_waited: now.since(self.started) >= PATIENCE };
+        let poll = Poll { known, seen, has_waited: now.since(self.started) >= WAIT_FOR_ALL_VOTERS };
         let newest = poll.all().max_by_key(|log_status| log_status.last_log).unwrap_or(own);
         let configured = [self.configured.keys().copied().collect()];
         let sets = if newest.voters.is_empty() { &configured[..] } else { &newest.voters };

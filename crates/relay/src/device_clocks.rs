@@ -22,7 +22,7 @@ const MAX_VOTES: usize = 1024;
 const FEW: usize = 3;
 const LISTEN: Duration = Duration::from_millis(50);
 /// How long a few devices wait for enough others. They are too few to overrule the wall clocks.
-const PATIENCE: Duration = Duration::from_secs(5);
+const WAIT_FOR_MORE_DEVICES: Duration = Duration::from_secs(5);
 /// Those that have waited longest greet least often, so many are heard.
 const MAX_REBOOTED: usize = 1 << 16;
 /// One in this many may claim to have waited for longer than the blackout lasted, and be ignored.
@@ -107,7 +107,7 @@ impl DeviceClocks {
                 Some(uptime) => {
                     Some(ClockReport::Rebooted(Waiting { uptime, heard_for, time }, self.witnesses.clone()))
                 }
-                None => (many || heard_for >= PATIENCE).then_some(ClockReport::NoTime),
+                None => (many || heard_for >= WAIT_FOR_MORE_DEVICES).then_some(ClockReport::NoTime),
             };
         }
         self.median(now).map(ClockReport::Time)

@@ -12,7 +12,7 @@ use tracing_subscriber::prelude::*;
 /// Lines beyond this are dropped and counted.
 const MAX_WAITING_BYTES: usize = 1 << 20;
 /// How long a process that ends waits for its log's reader.
-const PATIENCE: Duration = Duration::from_secs(1);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static QUEUE: Mutex<Queue> = Mutex::new(Queue { waiting: Vec::new(), writing: false });
 static CHANGED: Condvar = Condvar::new();
@@ -74,7 +74,9 @@ pub fn finish_logging(last_words: &str) {
     let mut queue = lock(&QUEUE);
     queue.waiting.extend_from_slice(last_words.as_bytes());
     CHANGED.notify_all();
-    drop(CHANGED.wait_timeout_while(queue, PATIENCE, |queue| queue.writing || !queue.waiting.is_empty()));
+    drop(
+        CHANGED.wait_timeout_while(queue, FLUSH_TIMEOUT, |queue| queue.writing || !queue.waiting.is_empty()),
+    );
 }
 
 pub(crate) fn lines_dropped() -> u64 {

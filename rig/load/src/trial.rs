@@ -21,7 +21,7 @@ const SOURCES: u64 = BUNDLE_MS;
 const WARM_UP_WINDOWS: u64 = 15;
 pub const ON_TIME_MS: u64 = 1_000;
 /// How long it goes on listening after its last reading.
-const PATIENCE_MS: u64 = 2 * ON_TIME_MS;
+const LISTEN_ON_FOR_MS: u64 = 2 * ON_TIME_MS;
 /// A sender that is later than this is itself the limit.
 const MOST_LAG_MS: u64 = 200;
 
@@ -129,7 +129,7 @@ fn drive(feeders: &mut [Feeder], flood: Flood, clock: Clock, counted_ms: &Range<
     let (mut tally, mut out, mut replies) = (Tally::new(counted_ms), Outgoing::default(), RecvBatch::new(8));
     let second_of = |ms: u64| counted_ms.contains(&ms).then(|| ((ms - counted_ms.start) / 1000) as usize);
     let mut turn_ms = counted_ms.start - WARM_UP_WINDOWS * WINDOW_MS;
-    while turn_ms < counted_ms.end || clock.now_ms() < counted_ms.end + PATIENCE_MS {
+    while turn_ms < counted_ms.end || clock.now_ms() < counted_ms.end + LISTEN_ON_FOR_MS {
         let mut has_more = false;
         for socket in &sockets {
             socket.recv(&mut replies);

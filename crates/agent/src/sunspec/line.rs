@@ -18,7 +18,7 @@ use tracing::info;
 
 use crate::config::Address;
 
-pub const PATIENCE: Duration = Duration::from_secs(2);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Units that push each other out of an address connect again within seconds.
 const SHORT_LIFE: Duration = Duration::from_secs(10);
@@ -147,8 +147,9 @@ fn silence(patience: Duration) -> anyhow::Error {
 }
 
 async fn connect(address: &Address) -> Result<client::Context> {
-    let stream =
-        timeout(PATIENCE, TcpStream::connect(address.to_string())).await.map_err(|_| silence(PATIENCE))??;
+    let stream = timeout(REQUEST_TIMEOUT, TcpStream::connect(address.to_string()))
+        .await
+        .map_err(|_| silence(REQUEST_TIMEOUT))??;
     stream.set_nodelay(true)?;
     // Otherwise the kernel would go on sending a setpoint after the agent has given the connection up.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;

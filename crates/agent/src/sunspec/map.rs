@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail};
 use tokio_modbus::{Request, Response};
 
 use super::Config;
-use super::line::{Host, Line, NoConnection, PATIENCE};
+use super::line::{Host, Line, NoConnection, REQUEST_TIMEOUT};
 use super::points::Sources;
 use super::refusal::{Passing, Refused, is_passing, refusal, refused};
 
@@ -46,7 +46,8 @@ impl<'a> Map<'a> {
         for (base, &unit) in BASES.into_iter().flat_map(|base| units.iter().map(move |unit| (base, unit))) {
             (map.unit, map.base) = (unit, base);
             // A unit that is away holds up a shared line only briefly, and for a tenth of the time.
-            let (patience, rests) = if host.takes_one.get() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
+            let (patience, rests) =
+                if host.takes_one.get() { (REQUEST_TIMEOUT / 2, 9) } else { (REQUEST_TIMEOUT, 0) };
             let asked = Instant::now();
             match map.registers(base, 2, patience).await {
                 Ok(words) if words == MARKER => return map.list_models().await.map(|()| map),
@@ -61,7 +62,7 @@ impl<'a> Map<'a> {
         let mut next = Some(self.base + 4);
         while let Some(start) = next.filter(|_| self.models.len() < MOST_MODELS) {
             // Some maps end with a refusal or with zeros, in place of the end marker.
-            let header = match self.registers(start - 2, 2, PATIENCE).await {
+            let header = match self.registers(start - 2, 2, REQUEST_TIMEOUT).await {
                 Err(error) if error.is::<Passing>() => return Err(error),
                 answer => refusal(answer)?,
             };
@@ -90,7 +91,7 @@ impl<'a> Map<'a> {
             return Ok(&[]);
         };
         let Model { start, length, .. } = self.models[place];
-        self.models[place].words = self.registers(start, length.min(LONGEST_READ), PATIENCE).await?;
+        self.models[place].words = self.registers(start, length.min(LONGEST_READ), REQUEST_TIMEOUT).await?;
         self.models[place].busy_since = None;
         Ok(&self.models[place].words)
     }
@@ -140,7 +141,7 @@ impl<'a> Map<'a> {
         let at = model.and_then(|it| it.start.checked_add(offset));
         let at = at.ok_or_else(|| Refused(format!("model {id} is too short")))?;
         let (request, asked) = (Request::WriteMultipleRegisters(at, words.into()), Instant::now());
-        self.ask(request, PATIENCE, || format!("a write to model {id}, at {at}")).await?;
+        self.ask(request, REQUEST_TIMEOUT, || format!("a write to model {id}, at {at}")).await?;
         self.write_ms = 1000.0 * asked.elapsed().as_secs_f64();
         Ok(())
     }

@@ -346,7 +346,7 @@ pub async fn serve(config: &Config, host: &Host, tenancy: &mut Tenancy, port: &m
     let outcome = async {
         let given_up = async {
             port.closed().await;
-            tokio::time::sleep(line::PATIENCE).await;
+            tokio::time::sleep(line::REQUEST_TIMEOUT).await;
         };
         let mut map = tokio::select! {
             map = Map::find(config, host, config.unit.or(tenancy.record.unit())) => map?,

@@ -12,7 +12,7 @@ use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 
 /// A file is set aside once it has failed for this long.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const SET_ASIDE_AFTER: Duration = Duration::from_secs(3);
 const ENDING: &str = ".unreadable";
 
 /// The names of the files that are set aside, the next to be tried first.

@@ -6,7 +6,7 @@ use nordlicht_api::reply::Step;
 use nordlicht_core::{Mono, lock};
 
 use super::FileError;
-use super::aside::PATIENCE;
+use super::aside::SET_ASIDE_AFTER;
 use super::region::{RETRY_AFTER, RegionHistory};
 use crate::window::chunk::{Chunk, ChunkKey, Series};
 
@@ -39,7 +39,9 @@ impl RegionHistory {
             self.files.enter(key, None);
         } else if error.is_unreadable() || error.is_damage() {
             let since = *self.ailing.entry(key).or_insert(now);
-            if error.is_unreadable() && now.since(since) < PATIENCE || self.files.set_aside(key).is_err() {
+            if error.is_unreadable() && now.since(since) < SET_ASIDE_AFTER
+                || self.files.set_aside(key).is_err()
+            {
                 self.next_read = now + RETRY_AFTER;
                 return false;
             }

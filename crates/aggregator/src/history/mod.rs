@@ -290,7 +290,7 @@ impl HistoryWriter {
 
     /// Call it after a failed read. Returns whether to try that file again.
     fn is_patient(&mut self, now: Mono) -> bool {
-        now.since(*self.ailing_since.get_or_insert(now)) < aside::PATIENCE
+        now.since(*self.ailing_since.get_or_insert(now)) < aside::SET_ASIDE_AFTER
     }
 
     /// Takes in the journal or the absences. Returns whether the file was sound.

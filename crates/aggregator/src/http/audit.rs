@@ -19,7 +19,7 @@ use super::auth::Viewer;
 use super::calls::unexpected;
 use super::{Failure, Routes, params};
 
-const PATIENCE: Duration = Duration::from_secs(8);
+const COORDINATORS_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(audit))
@@ -42,10 +42,13 @@ async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPag
     let limit = params::limit(query.limit, MAX_AUDIT_PAGE as usize, MAX_AUDIT_PAGE as usize)? as u32;
     let request = Request::Audit { after: query.after.unwrap_or(0), limit };
     // The coordinator that confirmed the newest order may be the only one to have it yet.
-    let pages = caller.ask_all_coordinators(request, PATIENCE).await?.into_iter().map(|reply| match reply {
-        Reply::Audit { entries, more } => Ok((entries, more)),
-        other => Err(unexpected(&other)),
-    });
+    let pages =
+        caller.ask_all_coordinators(request, COORDINATORS_TIMEOUT).await?.into_iter().map(
+            |reply| match reply {
+                Reply::Audit { entries, more } => Ok((entries, more)),
+                other => Err(unexpected(&other)),
+            },
+        );
     let pages = pages.collect::<Result<Vec<_>, _>>()?.into_iter();
     let newest = pages.max_by_key(|(entries, more)| (entries.last().map(|it| it.number), *more));
     let (entries, more) = newest.unwrap_or_default();

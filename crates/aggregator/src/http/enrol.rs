@@ -27,7 +27,7 @@ const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
 /// About 16 kB.
 const FEWEST_ROWS_PER_PART: usize = 2000;
-const PATIENCE: Duration = Duration::from_secs(60);
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Gateways save 4 million new devices in under a second.
 const SAVING: Duration = Duration::from_secs(5);
 
@@ -118,11 +118,11 @@ async fn send(caller: &Admin, upload: u64, rows: &[Row]) -> Result<Result<Reply,
     let mut parts = 0;
     for rows in rows.chunks(rows_per_part(rows.len())) {
         caller
-            .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE)
+            .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, ENROLMENT_TIMEOUT)
             .await??;
         parts += 1;
     }
-    caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await
+    caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), ENROLMENT_TIMEOUT).await
 }
 
 #[cfg(test)]

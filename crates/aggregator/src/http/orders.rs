@@ -27,7 +27,7 @@ use super::{Failure, Routes, plausible};
 use crate::query::access::{Spread, TRUST};
 use crate::query::in_force::percent;
 
-pub const PATIENCE: Duration = Duration::from_secs(8);
+pub const ORDER_TIMEOUT: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);
 
 pub type Outcome<T = Done> = Result<Answer<T>, Failure>;
@@ -97,7 +97,7 @@ pub async fn settle<const ROLE: usize>(
         (Some(refusal), _) if has_format_6(&caller.view) => Request::ObjectTo { order, refusal },
         (Some(refusal), _) => Request::Object(refusal),
     };
-    match caller.ask_coordinators_as(id, request, PATIENCE).await?? {
+    match caller.ask_coordinators_as(id, request, ORDER_TIMEOUT).await?? {
         Reply::Done { map_version } => {
             caller.see(|view| view.map.version >= map_version).await;
             Ok(Answer::Given(Done { map_version }))
@@ -154,7 +154,8 @@ async fn first_effect(
         true => Request::Warn { figures, warnings: warnings.clone(), is_streamed },
         false => Request::Tell { figures, is_streamed },
     };
-    match caller.ask_coordinators_as(caller.id_for(&map_version.to_le_bytes()), request, PATIENCE).await {
+    match caller.ask_coordinators_as(caller.id_for(&map_version.to_le_bytes()), request, ORDER_TIMEOUT).await
+    {
         Ok(Ok(Reply::Warned(figures, warnings))) => Ok(Effect { figures, warnings }),
         Ok(Ok(Reply::Told(figures))) => Ok(Effect { figures, warnings }),
         _ => Err(Failure::unavailable(

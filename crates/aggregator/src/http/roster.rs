@@ -13,7 +13,7 @@ use super::{Api, Failure};
 use crate::View;
 
 /// How long one coordinator may stay silent before the next is asked. Each is asked twice.
-const PATIENCE: Duration = Duration::from_secs(1);
+const ASK_THE_NEXT_AFTER: Duration = Duration::from_secs(1);
 const WHOLE_PATIENCE: Duration = Duration::from_secs(60);
 const VIEW_PAUSE: Duration = Duration::from_millis(50);
 const FEEDERS_IN_A_QUESTION: usize = 1024;
@@ -83,7 +83,8 @@ impl Api {
         let (mut call, message) =
             (self.calls.open(id), Message::Member(MemberMessage::AskRoster { id, version, question }));
         for _ in 0..2 * coordinators.len() {
-            let asked = call.ask(coordinators[*rotation % coordinators.len()], &message, PATIENCE).await;
+            let asked =
+                call.ask(coordinators[*rotation % coordinators.len()], &message, ASK_THE_NEXT_AFTER).await;
             if let Some(Message::Member(MemberMessage::Roster { answer, .. })) = asked {
                 return Ok(answer);
             }

@@ -31,7 +31,7 @@ const PARTS_IN_FLIGHT: usize = 3;
 /// For each request of an upload, however long its tries take. The pauses between them add up to about 5 s.
 const UPLOAD_RETRIES: usize = 6;
 /// For the next bytes of an answer, and at first for a whole part of an upload.
-const PATIENCE: Duration = Duration::from_secs(60);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The patience with a part doubles whenever it runs out, at most this often. That is enough for 100 kbit/s.
 const MOST_DOUBLINGS: u64 = 7;
 
@@ -48,7 +48,7 @@ pub fn of_cluster(config: &ArchiveConfig, secrets: &Secrets) -> Result<Archive> 
 
 /// The objects in a `folder` below the URL, which may be empty. Without a `key`, the environment must lead to one.
 pub fn open(config: &ArchiveConfig, key: Option<&ArchiveKey>, folder: &str) -> Result<Archive> {
-    open_with(PATIENCE, config, key, folder)
+    open_with(SILENCE_TIMEOUT, config, key, folder)
 }
 
 fn open_with(

@@ -62,7 +62,7 @@ fn page(keys: &[&str], next: Option<&str>) -> String {
 #[test]
 fn an_object_in_a_subfolder_is_not_listed() {
     let url = serve(|_| page(&["grid/a", "grid/copy/a", "grid/copy/b"], None));
-    assert_eq!(bucket(&url, PATIENCE).objects("").unwrap(), [("a".to_owned(), 1)]);
+    assert_eq!(bucket(&url, SILENCE_TIMEOUT).objects("").unwrap(), [("a".to_owned(), 1)]);
 }
 
 #[test]
@@ -72,25 +72,29 @@ fn a_listing_goes_past_an_empty_page_and_ends_at_an_empty_token() {
         _ if request.contains("token=three") => page(&["grid/b"], Some("")),
         _ => page(&["grid/a"], Some("two")),
     });
-    assert_eq!(bucket(&url, PATIENCE).objects("").unwrap(), [("a".to_owned(), 1), ("b".to_owned(), 1)]);
+    assert_eq!(
+        bucket(&url, SILENCE_TIMEOUT).objects("").unwrap(),
+        [("a".to_owned(), 1), ("b".to_owned(), 1)]
+    );
 }
 
 #[test]
 fn a_listing_that_repeats_its_token_is_an_error() {
     let url = serve(|_| page(&["grid/a"], Some("again")));
-    assert!(bucket(&url, PATIENCE).objects("").unwrap_err().to_string().contains("circle"));
+    assert!(bucket(&url, SILENCE_TIMEOUT).objects("").unwrap_err().to_string().contains("circle"));
 }
 
 #[test]
 fn a_missing_object_has_no_size_for_a_key_that_may_not_list_and_an_outage_is_an_error() {
-    let size = |status| bucket(&serve_with_status(move |_| (status, String::new())), PATIENCE).size("x").ok();
+    let size =
+        |status| bucket(&serve_with_status(move |_| (status, String::new())), SILENCE_TIMEOUT).size("x").ok();
     assert_eq!([404, 403, 503].map(size), [Some(0), Some(0), None]);
 }
 
 #[test]
 fn an_object_that_may_not_be_read_is_not_called_missing() {
     let url = serve_with_status(|_| (403, String::new()));
-    assert_eq!(bucket(&url, PATIENCE).get("x", 0..1).unwrap_err().kind(), io::ErrorKind::Other);
+    assert_eq!(bucket(&url, SILENCE_TIMEOUT).get("x", 0..1).unwrap_err().kind(), io::ErrorKind::Other);
 }
 
 #[test]
@@ -106,7 +110,7 @@ fn an_upload_fails_if_its_completion_has_an_error_under_status_200() {
         .to_owned()
     });
     let zeros = |range: Range<u64>| Ok(vec![0; (range.end - range.start) as usize].into());
-    assert!(bucket(&url, PATIENCE / 6).put("x", PART_BYTES + 1, &zeros).is_err());
+    assert!(bucket(&url, SILENCE_TIMEOUT / 6).put("x", PART_BYTES + 1, &zeros).is_err());
 }
 
 #[test]
@@ -114,7 +118,7 @@ fn a_deletion_does_not_use_the_bulk_call_whose_odd_answer_would_panic() {
     let odd = "<DeleteResult><Error><Key></Key><Code>InternalError</Code><Message>no</Message></Error></DeleteResult>";
     let url =
         serve(move |request| if request.starts_with("DELETE /bucket/grid/x ") { "" } else { odd }.to_owned());
-    bucket(&url, PATIENCE).delete("x").unwrap();
+    bucket(&url, SILENCE_TIMEOUT).delete("x").unwrap();
 }
 
 #[test]
@@ -141,7 +145,7 @@ fn an_upload_has_a_checksum_and_outlasts_slow_refusals_and_quick_ones() {
         1..5 => (503, "SlowDown".into()),
         _ => (200, String::new()),
     });
-    put(&*bucket(&url, PATIENCE)).unwrap();
+    put(&*bucket(&url, SILENCE_TIMEOUT)).unwrap();
 }
 
 #[test]
@@ -177,7 +181,7 @@ fn a_key_that_has_expired_is_fetched_anew() {
 fn plain_http_goes_to_no_proxy() {
     const STORE: &str = "NORDLICHT_TEST_STORE";
     if let Ok(url) = std::env::var(STORE) {
-        return put(&*bucket(&url, PATIENCE)).unwrap();
+        return put(&*bucket(&url, SILENCE_TIMEOUT)).unwrap();
     }
     let counted = || {
         let count = Arc::new(AtomicU64::new(0));

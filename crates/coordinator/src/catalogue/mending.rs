@@ -21,7 +21,7 @@ use super::missing;
 const TRIES: usize = 2;
 /// Between two steps, so that the gateway has forgotten the one before.
 const REST: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(600);
+const STEP_TIMEOUT: Duration = Duration::from_secs(600);
 /// A copy may have been unreadable, so a file that is not whole is tried again. The pause doubles each time.
 const FIRST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
@@ -85,7 +85,7 @@ impl Mending {
         let Some(work) = self.work.as_mut().filter(|work| now >= work.begins) else { return };
         let (id, progress) = (work.job.damaged.id, states.progress(work.gateway));
         let is_over = match (work.sources.last(), progress) {
-            _ if now.since(work.begins) > PATIENCE => true,
+            _ if now.since(work.begins) > STEP_TIMEOUT => true,
             (_, None) => false,
             (Some(source), Some(progress)) => {
                 if work.has_fetched(*source, progress) {

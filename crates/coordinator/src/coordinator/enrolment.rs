@@ -17,7 +17,7 @@ const ANSWER_LIFE: Duration = Duration::from_millis(500);
 /// Until then it waits for every gateway that is up, since any of them may be given a feeder meanwhile.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(500);
 /// Those that are needed and have not answered by then are named to the operator.
-const PATIENCE: Duration = Duration::from_secs(5);
+const NAME_THE_SILENT_AFTER: Duration = Duration::from_secs(5);
 
 struct GivenNotice {
     notice: Arc<Notice>,
@@ -111,7 +111,7 @@ impl Notices {
             }
         }
         let has_all = waited >= WAIT_FOR_ALL || lacking.iter().all(|(_, it)| it.state == NodeState::Down);
-        (has_all && unheard.is_empty() || waited >= PATIENCE).then_some(unheard)
+        (has_all && unheard.is_empty() || waited >= NAME_THE_SILENT_AFTER).then_some(unheard)
     }
 }
 
@@ -199,6 +199,6 @@ impl Warnings {
         let may_be_assured = unaware.may_be_most_of_cluster() || unaware.may_be_all_aggregators();
         let misled = map.with_role(Role::Aggregator).filter(|(node, _)| may_be_assured && is_unaware(*node));
         let misled = Vec::from_iter(misled.map(|(node, _)| node.index));
-        (misled.is_empty() || now.since(given.since) >= PATIENCE).then_some(misled)
+        (misled.is_empty() || now.since(given.since) >= NAME_THE_SILENT_AFTER).then_some(misled)
     }
 }

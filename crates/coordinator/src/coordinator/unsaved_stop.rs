@@ -16,7 +16,7 @@ use super::peers::PeerMessage;
 use crate::proposals::ProposalGate;
 
 /// An election takes less, and a stop that is saved reaches the devices sooner than their commands lapse.
-const PATIENCE: Duration = Duration::from_secs(1);
+const WAIT_FOR_THE_LOG: Duration = Duration::from_secs(1);
 const STOP: Order = Order::EmergencyStop { stop: true };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ impl<B: Background> Coordinator<B> {
 
     pub(super) fn press_stop(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
         let UnsavedStop { waiting, is_overdue, repeats, .. } = &mut self.unsaved_stop;
-        let overdue = waiting.as_ref().filter(|(_, since)| now.since(*since) >= PATIENCE);
+        let overdue = waiting.as_ref().filter(|(_, since)| now.since(*since) >= WAIT_FOR_THE_LOG);
         if !std::mem::replace(is_overdue, overdue.is_some()) && *is_overdue {
             tracing::error!(
                 "an emergency stop can't be saved, so this coordinator grants no lease until it is"

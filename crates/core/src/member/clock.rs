@@ -10,9 +10,9 @@ use crate::{ClusterTime, Mono};
 
 /// A coordinator that has been silent for longer has no say.
 const SOURCE_LIFE: Duration = Duration::from_millis(1000);
-/// The clock starts from a round trip this short, or after [`PATIENCE`] from the best that it has.
+/// The clock starts from a round trip this short, or after [`WAIT_FOR_A_SHORT_ROUND_TRIP`] from the best that it has.
 const GOOD_ROUND_TRIP_US: i64 = 4000;
-const PATIENCE: Duration = Duration::from_millis(300);
+const WAIT_FOR_A_SHORT_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// A longer one can keep a clock right, but not set it: that could be wrong by half as much.
 const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds that are further apart may hide an error that slows the loop.
@@ -172,7 +172,7 @@ impl Clock {
             self.offset = Some(offset.min(high).max(low).max(furthest_back));
             self.is_falling_back = furthest_back > high;
         } else if high.saturating_sub(low) <= GOOD_ROUND_TRIP_US
-            || self.first_sample.is_some_and(|first| now.since(first) >= PATIENCE)
+            || self.first_sample.is_some_and(|first| now.since(first) >= WAIT_FOR_A_SHORT_ROUND_TRIP)
         {
             self.offset = Some(low.midpoint(high));
         }

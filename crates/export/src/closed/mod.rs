@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 use self::draft::Draft;
 use self::place::{Charter, Place, hour_name};
 use crate::caveats::Caveats;
-use crate::retry::{Doubt, PATIENCE, is_passing, retry, retry_for};
+use crate::retry::{Doubt, RETRY_FOR, is_passing, retry, retry_for};
 use crate::selection::Selection;
 use crate::sorted::{CLOSED_WITHIN, Cause, Flaw, HOUR, Part, Seated, feeders_per_part};
 use crate::table::{self, Reading};
@@ -139,7 +139,7 @@ impl Export {
         let (mut hour, mut readings, mut with_losses, mut left_out) =
             (Ok(Written::default()), 0, 0, Vec::new());
         let write = |part: &Part| {
-            let patience = if self.has_waited.load(Relaxed) { Duration::ZERO } else { PATIENCE };
+            let patience = if self.has_waited.load(Relaxed) { Duration::ZERO } else { RETRY_FOR };
             retry_for(patience, |failed_before| self.write(part, failed_before))
                 .inspect_err(|_| self.has_waited.store(true, Relaxed))
         };

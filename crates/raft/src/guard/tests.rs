@@ -36,7 +36,7 @@ fn damaged() -> LogStatus {
 }
 
 fn bar(logs: &[LogStatus], seen: Seen) -> Result<Bar, Wait> {
-    bar_after(logs, seen, &[STARTED + PATIENCE])
+    bar_after(logs, seen, &[STARTED + WAIT_FOR_ALL_VOTERS])
 }
 
 /// The others answer at each of those times.

@@ -34,7 +34,7 @@ const BUFFER_BYTES: usize = 32 << 20;
 const DIVIDED_BUFFER_BYTES: usize = 64 << 20;
 const SPARE_BUFFER_BYTES: usize = 4 << 20;
 /// How long one send waits for a busy interface before it drops the rest.
-const PATIENCE: Duration = Duration::from_millis(2);
+const BUSY_INTERFACE_TIMEOUT: Duration = Duration::from_millis(2);
 /// Under 200 small datagrams. An interface's queue, of 1,000 by default, drops what it can't hold.
 /// A buffer that fills first makes the sender wait instead.
 const SENDER_BUFFER_BYTES: usize = 64 << 10;
@@ -81,7 +81,7 @@ impl DeviceSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let port = Port::bind(address)?;
         port.receivers[0].set_recv_buffer_size(BUFFER_BYTES)?;
-        let outlet = Outlet::new(port.receivers[0].clone(), BUFFER_BYTES, PATIENCE)?;
+        let outlet = Outlet::new(port.receivers[0].clone(), BUFFER_BYTES, BUSY_INTERFACE_TIMEOUT)?;
         // The kernel reports twice what it has granted.
         let is_buffer_capped = port.receivers[0].recv_buffer_size()? / 2 < BUFFER_BYTES;
         let shared =

@@ -6,7 +6,7 @@ use nordlicht_record::{Micros, SECOND};
 use nordlicht_simulator::protocol::Live;
 
 /// A simulator that is too late to be steady in every report for this long, and attaches no more devices, won't catch up.
-const PATIENCE: Micros = 10 * SECOND;
+const GIVE_UP_AFTER: Micros = 10 * SECOND;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -33,7 +33,7 @@ impl Starving {
             Some((at, cpu_then, attached))
                 if live.lag_p99_ms > Live::STEADY_LAG_MS && live.attached <= attached + live.devices / 20 =>
             {
-                if now - at >= PATIENCE {
+                if now - at >= GIVE_UP_AFTER {
                     let seconds = (now - at) as f64 / SECOND as f64;
                     let cores = cpu.saturating_sub(cpu_then).as_secs_f64() / seconds;
                     return Err(Void { live: live.clone().into(), cores, seconds });

@@ -15,7 +15,7 @@ use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 use super::OPEN_WINDOWS;
 use crate::window::chunk::{ChunkKey, Logged};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const ANSWERS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Those beyond the horizon come from the gateways' disks, and a day of them must not crowd out the present.
 const OLD_EVERY: Duration = Duration::from_millis(200);
 
@@ -134,7 +134,7 @@ impl Missed {
             }
             self.wanted.remove(&key);
             let answers = Answers { key, powers: Vec::new(), commands: Vec::new() };
-            let asked = Asked { awaited, until: now + PATIENCE, answers };
+            let asked = Asked { awaited, until: now + ANSWERS_TIMEOUT, answers };
             *lane = Lane { asked: Some(asked), last: Some(key), next: now + rest };
         }
         come

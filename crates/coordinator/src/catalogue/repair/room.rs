@@ -9,7 +9,7 @@ use nordlicht_core::catalogue::Catalogue;
 /// Adding up looks at every day, so it is done no more often, and only while files need copies.
 const COUNT_LIFE: Duration = Duration::from_secs(5);
 /// A gateway that has just started needs a moment to say that it has room.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIME_TO_REPORT_ROOM: Duration = Duration::from_secs(10);
 /// Longer than a sweep of the largest catalogue, or a file would find the wait begun anew at each turn.
 const LACK_LIFE: Duration = Duration::from_secs(120);
 
@@ -63,7 +63,7 @@ impl Room {
         for &gateway in gateways {
             let (since, last) = self.awaited.entry(gateway).or_insert((self.now, self.now));
             *last = self.now;
-            is_worth_it |= self.now.since(*since) < PATIENCE;
+            is_worth_it |= self.now.since(*since) < TIME_TO_REPORT_ROOM;
         }
         is_worth_it
     }
@@ -73,7 +73,7 @@ impl Room {
         if self.limit.is_some_and(|limit| self.held(gateway) + bytes > limit) {
             let since = self.lacking.map_or(self.now, |(since, _)| since);
             self.lacking = Some((since, self.now));
-            if self.now.since(since) < PATIENCE {
+            if self.now.since(since) < TIME_TO_REPORT_ROOM {
                 return false;
             }
         }

@@ -11,7 +11,7 @@ use nordlicht_wire::{FeederId, Window};
 use crate::catalogue::gateways::States;
 
 /// An attempt that is so long overdue is given up, in case other gateways would do better.
-const PATIENCE_US: u64 = 600_000_000;
+const GIVE_UP_AFTER_US: u64 = 600_000_000;
 /// A failure may pass within this.
 pub const GRACE_US: u64 = 15_000_000;
 
@@ -140,7 +140,7 @@ impl Attempt {
         let mut sealers = self.sealers.iter().copied().filter(|_| at.0 >= self.began.0 + GRACE_US);
         sealers.find_map(|sealer| {
             let progress = states.progress(sealer)?;
-            let is_last = at.0 >= self.due.max(self.began).0 + PATIENCE_US
+            let is_last = at.0 >= self.due.max(self.began).0 + GIVE_UP_AFTER_US
                 && !progress.sealed.iter().any(|it| it.0 == self.id);
             match progress.waits_for.iter().find(|it| it.0 == self.id) {
                 _ if progress.failed.contains(&self.id) => Some(sealer),

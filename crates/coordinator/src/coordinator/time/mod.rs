@@ -37,11 +37,11 @@ const _: () = assert!(MARK_EVERY.as_micros() < MARK_AHEAD_US as u128);
 /// Long enough for every running node's heartbeat.
 const LISTEN: Duration = HEARTBEAT.saturating_add(Duration::from_millis(20));
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// Once only slower answers have come for [`PATIENCE`], this will do, as for any other node's first time.
+/// Once only slower answers have come for [`WAIT_FOR_BETTER_CLOCKS`], this will do, as for any other node's first time.
 const LONGEST_SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// If the wall clocks of a bare majority disagree by more than this, they wait a while for the rest.
 const AGREEMENT_US: u64 = 100_000;
-const PATIENCE: Duration = Duration::from_millis(1000);
+const WAIT_FOR_BETTER_CLOCKS: Duration = Duration::from_millis(1000);
 /// Once relays can fetch the roster, how long they have to hear devices before a tentative time starts. By then
 /// the mark has surely passed.
 const DEVICES_WAIT: Duration = Duration::from_millis(1000);
@@ -252,7 +252,7 @@ impl Timekeeper {
         if device_clocks && from.role != Role::Relay {
             return;
         }
-        let has_waited = now.since(*self.slow_since.get_or_insert(now)) >= PATIENCE;
+        let has_waited = now.since(*self.slow_since.get_or_insert(now)) >= WAIT_FOR_BETTER_CLOCKS;
         self.slow_since.take_if(|_| round_trip < LONGEST_ROUND_TRIP);
         if round_trip < if has_waited { LONGEST_SLOW_ROUND_TRIP } else { LONGEST_ROUND_TRIP } {
             let told = if device_clocks { &mut self.device_clocks } else { &mut self.survivors };
@@ -266,7 +266,7 @@ impl Timekeeper {
             self.serving_since.get_or_insert(now);
         }
         self.clock.slew(now, self.walls.correction_us(now, voters));
-        let led = self.led_at.is_some_and(|at| now.since(at) < PATIENCE);
+        let led = self.led_at.is_some_and(|at| now.since(at) < WAIT_FOR_BETTER_CLOCKS);
         let listening = now.since(self.started) < LISTEN
             || voters.majority(|voter| self.guesses.get(&voter).map(drop)).is_none();
         if self.sure_time(now).is_some() || led && self.time(now).is_none() || listening {
@@ -370,7 +370,7 @@ impl Timekeeper {
     fn wall_clocks(&self, now: Mono, voters: &Voters) -> Option<Vec<ClusterTime>> {
         let guesses = sorted(now, self.guesses.values().map(|(_, guess)| guess));
         let all_here = voters.members().all(|voter| self.guesses.contains_key(&voter));
-        (all_here || spread_us(&guesses) <= AGREEMENT_US || now.since(self.started) >= PATIENCE)
+        (all_here || spread_us(&guesses) <= AGREEMENT_US || now.since(self.started) >= WAIT_FOR_BETTER_CLOCKS)
             .then_some(guesses)
     }
 }

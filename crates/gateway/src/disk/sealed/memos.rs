@@ -3,7 +3,7 @@
 use nordlicht_core::Mono;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 
-use super::{PATIENCE, Task, TaskGate};
+use super::{STUCK_AFTER, Task, TaskGate};
 
 #[derive(Default)]
 pub struct Memos {
@@ -20,7 +20,7 @@ impl Memos {
 
     /// None after a failure.
     pub fn on_saved(&mut self, now: Mono, id: Option<MemoId>) {
-        self.saving.end(if id.is_some() { now } else { now + PATIENCE });
+        self.saving.end(if id.is_some() { now } else { now + STUCK_AFTER });
         self.saved = id.or(self.saved);
     }
 }

@@ -35,7 +35,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A file outlasts its entry in the catalogue by this, for queries that were planned with the entry.
 const GRACE: Duration = Duration::from_secs(5);
 /// A disk or a source that has given nothing for so long is reported, so that the leader can do without it.
-const PATIENCE: Duration = Duration::from_secs(15);
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// Copies leave this share of the disk free, and room for the log to double.
 const RESERVE: u64 = 20;
 /// Three hours of a busy gateway's sealed files.
@@ -164,7 +164,7 @@ impl Files {
             recorded,
             ..
         } = jobs;
-        let is_stuck = self.look_given.is_some_and(|given| now.since(given) > PATIENCE);
+        let is_stuck = self.look_given.is_some_and(|given| now.since(given) > STUCK_AFTER);
         let given_up: Vec<_> = match is_stuck {
             true => copies.iter().map(|it| it.file).chain(seals.iter().map(|it| it.id)).collect(),
             false => Vec::new(),

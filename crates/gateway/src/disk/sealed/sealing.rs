@@ -9,7 +9,7 @@ use nordlicht_core::message::sealed::SealJob;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_wire::Window;
 
-use super::{PATIENCE, RETRY, Task};
+use super::{RETRY, STUCK_AFTER, Task};
 use crate::disk::Ticket;
 use crate::disk::log::Log;
 
@@ -110,7 +110,7 @@ impl Sealing {
     pub(super) fn waits_for(&self, now: Mono) -> Vec<(FileId, u16)> {
         let of_file = |own: &Attempt| {
             let is_silent =
-                |it: &u16| own.left.get(it).is_some_and(|(_, since)| now.since(*since) > PATIENCE);
+                |it: &u16| own.left.get(it).is_some_and(|(_, since)| now.since(*since) > STUCK_AFTER);
             Some((own.job.id, own.open_sources().map(|(source, _)| source).find(is_silent)?))
         };
         self.0.values().filter_map(of_file).collect()
@@ -132,7 +132,7 @@ impl Sealing {
 
     pub(super) fn failed(&self, now: Mono) -> impl Iterator<Item = FileId> {
         let is_stuck = move |own: &Attempt| {
-            own.after.and_then(|(_, awaited)| awaited).is_some_and(|since| now.since(since) > PATIENCE)
+            own.after.and_then(|(_, awaited)| awaited).is_some_and(|since| now.since(since) > STUCK_AFTER)
         };
         self.0.values().filter(move |own| own.has_failed || is_stuck(own)).map(|own| own.job.id)
     }

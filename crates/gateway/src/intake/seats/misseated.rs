@@ -26,7 +26,7 @@ const MOST: usize = 200_000;
 const ROUND: Duration = Duration::from_millis(40);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Then a reading from after a move is answered with that, and any other is left for its device to send again.
-const PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The gateways are asked once the coordinators have left so many questions unanswered.
 const MISSES: u32 = 2;
 /// Each of them has to search its tables.
@@ -163,7 +163,7 @@ impl Misseated {
                 Some(None) if stray.head.window() < self.confirmed_until.max(stray.term.from) => {
                     verdicts.push((stray, NOT_ENROLLED))
                 }
-                _ if now.since(since) < PATIENCE => return true,
+                _ if now.since(since) < ANSWER_TIMEOUT => return true,
                 None if stray.term.moved && stray.term.until <= stray.head.window() => {
                     verdicts.push((stray, Verdict::Moved))
                 }
@@ -248,10 +248,12 @@ mod tests {
         assert!(misseated.decide(Mono(0), Window(40), 1).unwrap().verdicts.is_empty());
         assert_eq!(misseated.question(Mono(0)), Some((vec![7], 0)));
         misseated.on_histories(1, Vec::from_iter(told.map(|it| (7, it))));
-        let first = misseated.decide(Mono(0) + PATIENCE, Window(40), 1).unwrap();
+        let first = misseated.decide(Mono(0) + ANSWER_TIMEOUT, Window(40), 1).unwrap();
         assert!(first.detours.is_empty() || first.verdicts.is_empty(), "the relays hear first");
-        let later =
-            misseated.decide(Mono(0) + 2 * PATIENCE, Window(40), 1).into_iter().flat_map(|it| it.verdicts);
+        let later = misseated
+            .decide(Mono(0) + 2 * ANSWER_TIMEOUT, Window(40), 1)
+            .into_iter()
+            .flat_map(|it| it.verdicts);
         let detour = first.detours.first().and_then(|(_, seat)| Some((*seat)?.feeder));
         (detour, first.verdicts.into_iter().chain(later).next().map(|(_, verdict)| verdict))
     }
