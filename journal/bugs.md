@@ -36,7 +36,6 @@
 - [relief-overloads-beside-offline-inverters](bugs/relief-overloads-beside-offline-inverters.md): What is left is an assumption, and is marked.
 - [rollback-unnoticed](bugs/rollback-unnoticed.md): The cases `rollback-unnoticed` and `rollback-lifts-stop` show what is fixed.
 - [stall-leaves-liars-alone](bugs/stall-leaves-liars-alone.md): a feeder with 49% of a region's meters lies for 200 ms in every 400, and the region got a false activation.
-- [late-votes-keep-ended-activation](bugs/late-votes-keep-ended-activation.md): votes that were late and then stalled kept an activation for up to 453 ms after its cause had ended.
 - [survivors-wait-a-minute](bugs/survivors-wait-a-minute.md): It is what island-collapse-blinds-region has left.
 - [time-wrong-after-blackout](bugs/time-wrong-after-blackout.md): votes that were 0.5 s late set cluster time back against right wall clocks.
 - [torn-tail-unnoticed](bugs/torn-tail-unnoticed.md): after a blackout, a log without its last 6 s passed for whole while the other holder was away: two copies, and short windows, pages and exports, all unmarked.
@@ -44,7 +43,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (819)
+## Fixed or closed (820)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -309,6 +308,7 @@
 - [late-reader-blames-stream](bugs/late-reader-blames-stream.md): On starved cores, `short` broke in the plans `roster`, `split` and `coordinators`.
 - [late-simulator-judged-wrong-way](bugs/late-simulator-judged-wrong-way.md): a void drill was judged not safe for `wrong_way`, though no device had acted wrongly.
 - [late-voters-overshoot-dispatch](bugs/late-voters-overshoot-dispatch.md): 40 of 100 batteries had uplinks of 200 ms, and both aggregators died.
+- [late-votes-keep-ended-activation](bugs/late-votes-keep-ended-activation.md): Each had one command with the old activation, signed 302, 422 and 453 ms after the grid was back at 50 Hz.
 - [later-format-not-refused](bugs/later-format-not-refused.md): A node opened a folder of a later format
 - [level-copy-keeps-windows-stale](bugs/level-copy-keeps-windows-stale.md): in seed 5062, a cluster with a past had both gateways' disks fail and return.
 - [limit-counts-heads-not-watts](bugs/limit-counts-heads-not-watts.md): It came with that of limit-counts-on-relief-that-is-not-given, and was never released.
