@@ -170,9 +170,11 @@ class Vectors(unittest.TestCase):
     def test_so_does_one_relay_with_a_current_map_after_a_prompt(self) -> None:
         self.device.must_greet = False
         self.device.on_welcome(5 * SECOND, bytes([WELCOME]), bytes(130))
-        self.assertTrue(self.device.must_greet and self.device.tickets)
+        self.assertTrue(self.device.tickets)
         self.device.acked = 5 * SECOND
-        self.device.greet(5 * SECOND)
+        with mock.patch.object(self.device, "is_greeting_due", return_value=False):
+            self.device.tick(5 * SECOND)
+        self.assertEqual(self.device.greeted, 5 * SECOND)
         refusal = struct.pack("<II33xQ81x", 3, self.device.hello_counter, 13)
         self.device.on_welcome(5 * SECOND, bytes([WELCOME]), refusal)
         self.assertEqual(self.device.tickets, [])

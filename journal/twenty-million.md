@@ -59,3 +59,16 @@ Not tried: replacing a lost relay for a few feeders at a time, devices that back
 
 After the flood of the first `site-storm`, the gateways acked 23 to 26 million readings a second for 10 s, and then only 20 to 22, even with the site back. The map went through 420 versions.
 0.3 had an ack p99 of 10 to 13 s there, and of 2 s in `site-split`. Those were other VMs, so a regression is likely but not proved.
+
+## Cores by role, as the manual gave them
+
+The mean cores in use by one server, before any fault. The last column is no steady state, and includes the drill's own process.
+
+| Role, and servers of 33 and of 99 | 4 million | 10 million | 20 million, **predicted** | 20 million, median as attaching ended |
+|---|---|---|---|---|
+| Gateway (15, 66) | 0.47 | 0.34 | 0.46 | 0.64 |
+| Relay (9, 18) | 0.16 | 0.21 | 0.25 | 0.39 |
+| Controller (3, 6) | 0.18 | 0.27 | 0.38 | 0.27 |
+| Aggregator (3, 6) | 0.11 | 0.23 | 0.22 | 0.36 |
+| Coordinator (3, 3) | 0.07 | 0.11 | 0.15 | 0.36 |
+| All servers, ns a reading | 475 | 593 | 390 | About 540 |
