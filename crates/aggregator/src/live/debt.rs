@@ -55,6 +55,9 @@ struct Gap {
     elsewhere: Option<Range<Window>>,
     /// If either began at a tentative time, which may be behind saved readings: the windows from then until it was sure.
     undated: Option<Range<Window>>,
+    /// The end of those tenures, if both holders of one have been down. After a blackout the time may have resumed too soon
+    /// for want of their word, and their readings then reach beyond the present.
+    away_until: Option<Window>,
     /// Former owners, each with the end of what it may have published. Nothing is lacking while their streams go on.
     formers: BTreeMap<u16, Window>,
     /// Pairs that may have saved more since the catalogue ended their tenure, each with the end of that.
@@ -152,7 +155,7 @@ impl Debt {
     pub fn on_tenures<'a>(
         &mut self,
         recent: impl Iterator<Item = &'a Tenure> + Clone,
-        is_at_hand: impl Fn(&u16) -> bool,
+        (is_down, is_at_hand): (impl Fn(&u16) -> bool, impl Fn(&u16) -> bool),
         window: Window,
     ) {
         let covers =
@@ -162,7 +165,12 @@ impl Debt {
         let is_elsewhere = |it: &&Tenure| {
             !it.holders.iter().any(&is_at_hand) && !self.handed_on.iter().any(|old| covers(old, it))
         };
-        let until = recent.filter(is_elsewhere).map(|it| it.windows.end).max();
+        let until = recent.clone().filter(is_elsewhere).map(|it| it.windows.end).max();
+        gap.away_until = match gap.away_until {
+            // A tenure whose holder is at hand again gets no later end than this.
+            Some(known) => until.or(Some(known.min(window.plus(SPAN_WINDOWS + PARTING_WINDOWS)))),
+            None => until.filter(|_| recent.filter(is_elsewhere).any(|it| it.holders.iter().all(&is_down))),
+        };
         match (&mut gap.elsewhere, until) {
             (Some(known), _) => known.end = until.unwrap_or(known.end.min(gap.until)),
             (unknown, _) => *unknown = until.map(|until| settled_before(window)..until),
@@ -304,7 +312,7 @@ impl Debt {
             if is_refilled && gap.lacking.iter().chain(&gap.elsewhere).any(|it| it.start < kept_from) {
                 self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
             }
-            (gap.until, gap.undated) = (gap.until.min(owner.whole_from), None);
+            (gap.until, gap.undated, gap.away_until) = (gap.until.min(owner.whole_from), None, None);
             if self.gap.take_if(|_| is_refilled).is_some() {
                 self.handed_on = catalogue.tenures(feeder).iter().rev().skip(1).cloned().collect();
                 // One that is about to end gets no later end than this.
@@ -324,6 +332,9 @@ impl Debt {
             for windows in gap.lacking.iter().chain(&gap.elsewhere) {
                 add(StaleCause::Handover, windows.start..windows.end.min(gap.until));
             }
+            // These were marked while the holders were down, and stay so until those have passed on what they have.
+            let later = gap.away_until.filter(|end| *end > gap.until);
+            later.into_iter().for_each(|end| add(StaleCause::CopiesAway, gap.until..end));
             gap.undated.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
         }
         self.parting.0.iter().for_each(|former| add(StaleCause::Handover, lacking(former)..window.plus(1)));
@@ -367,6 +378,35 @@ impl Debt {
         if !gone.is_empty() {
             let pairs = if formers.is_empty() { std::mem::take(pairs) } else { pairs.clone() };
             self.open_gap(window, pairs).add_formers(gone);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Window = Window(1_000_000);
+
+    #[test]
+    fn windows_after_the_return_of_two_holders_stay_marked_until_those_have_passed_their_readings_on() {
+        let (nodes, placements, owners) = Default::default();
+        let settings = nordlicht_core::Settings::new(1, Default::default());
+        let map = &ClusterMap { version: 0, nodes, placements, owners, roster_version: 0, settings };
+        let streams = &BTreeMap::new();
+        let tenure =
+            |end| [Tenure { holders: [0, 1].into(), windows: NOW.minus(100)..end, formers: Vec::new() }];
+        for (were_down, is_at_hand) in [(true, false), (true, true), (false, false)] {
+            let mut debt = Debt::default();
+            debt.on_stray([0, 1], NOW);
+            debt.on_tenures(tenure(Window::NEVER).iter(), (|_: &u16| were_down, |_: &u16| false), NOW);
+            debt.on_tenures(tenure(NOW.plus(50)).iter(), (|_: &u16| false, |_: &u16| is_at_hand), NOW);
+            let marked = [NOW.plus(5), NOW.plus(1000)].map(|window| {
+                let (heard, mut is_marked) = (Heard { map, epoch: 0, streams, now: Mono(0), window }, false);
+                debt.doubts(heard, |_, windows| is_marked |= windows.contains(&window));
+                is_marked
+            });
+            assert_eq!(marked, [were_down, false]);
         }
     }
 }

@@ -173,7 +173,7 @@ impl Feeds {
             let placed = self.map.placement(feeder).map(|it| [it.owner, it.copy]);
             let is_at_hand =
                 |holder: &u16| is_up(&self.map, *holder) && placed.is_none_or(|it| it.contains(holder));
-            debt.on_tenures(recent, is_at_hand, window);
+            debt.on_tenures(recent, (is_down, is_at_hand), window);
         }
     }
 
