@@ -151,6 +151,19 @@ This has the changes of [simulator-storm.md](simulator-storm.md), and bundles of
 
 Its steps took 69 to 74 ms, but for 98 and 89 in the storm. **More cores for the simulator are worse:** with 20, gateways got 5.5 cores and not 7, acks came late, and the simulator took 22 cores until the end.
 
+### With bundles of 72 ms
+
+This is 7bea9415, three times in a row with new seeds. **None passed.**
+
+| Verdict | Lag p99, ms | Loop p99, ms | ns a reading | The simulator's cores: calm, storm | Idle in the storm | Withheld, s |
+|---|---|---|---|---|---|---|
+| Void, not live, late | 640 | 124.6 | 267, 58, 22, 25, 8, 624 | 10.9, 19.2 | 2.1 | 4 |
+| Void | 11.2 | 83.7 | 234, 52, 21, 20, 8, 543 | 10.5, 16.2 | 4.9 | 12 |
+| Void | 9.9 | 76.0 | 228, 50, 21, 19, 8, 528 | 10.4, 15.9 | 5.9 | 1 |
+
+In the last two only the bundles were late: 17 ms at p99, against 2.25 for samples. A bundle counts as late whole if one of its frames missed the last. I suspect devices at 50 ms, which now have two samples in a sweep:
+if the first ends a device's quiet, the second gets an alarm that is already past, and misses the bundle.
+
 ## What stands in the way
 
 - **The storm leaves three cores, and the state is not stable.** In the runs that failed, the simulator's threads were 98 to 100% busy from second 10. Its kernel time then rose to as much as 5.4 cores, against 2.4, and the relays' own time by half.
