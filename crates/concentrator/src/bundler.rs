@@ -12,7 +12,7 @@ use nordlicht_wire::{Kind, MAX_DATAGRAM, Reading};
 /// than one, at both ends. Votes lead the control loop, and they never wait.
 const TRAIN: usize = 16;
 /// A feeder of 1,700 devices fills ten datagrams with readings in this time.
-pub const READING_LINGER: Duration = Duration::from_millis(36);
+pub const READING_LINGER: Duration = Duration::from_millis(72);
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
