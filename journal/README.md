@@ -37,7 +37,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Halving the gateway again: a miss](gateway-trains.md)
 - [Real loads before the work](loads-before-work.md)
 - [A gateway reads its own streams](fewer-wakings.md)
-- [Bundles of 72 ms](longer-bundles.md)
+- [Bundles of 72 ms: not kept](longer-bundles.md)
+- [Servers 1.5 times as cheap: a miss](servers-against-0.5.md)
 - [Where an aggregator's time goes](aggregator-cost.md)
 - [Fewer wakings, and the order of a step's copies](wakings-are-not-the-cost.md)
 
@@ -177,6 +178,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Retries that get somewhere](retries-that-get-somewhere.md)
 - [A move costs only what it must](cheaper-moves.md)
 - [A minority without acks, and a return during congestion](minorities-and-congestion.md)
+- [Quicker turns and 32 sockets: not yet in the tree](unmerged-overload-work.md)
 
 ## Scale
 

@@ -43,7 +43,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (820)
+## Fixed or closed (821)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -641,6 +641,7 @@
 - [returning-devices-overshoot-relief](bugs/returning-devices-overshoot-relief.md): an overloaded feeder's relief is sized for the devices that obey.
 - [returning-devices-overshoot](bugs/returning-devices-overshoot.md): one of two feeders lost power for 8 s under a dispatch of 50 kW.
 - [returning-holder-lifts-stale](bugs/returning-holder-lifts-stale.md): It has not been shown on real processes.
+- [returning-logs-leave-future-window-unmarked](bugs/returning-logs-leave-future-window-unmarked.md): cluster time resumes 6 s early while the two gateways with the last readings are away.
 - [revision-falls-after-blackout](bugs/revision-falls-after-blackout.md): It did not show in one run on free cores.
 - [revision-stays-fallen-until-supplement](bugs/revision-stays-fallen-until-supplement.md): a feeder's owner lost 6 s of its log in a blackout of 10 minutes, and its copy came back just after that period was due to be sealed.
 - [revocation-races-restarted-relay](bugs/revocation-races-restarted-relay.md): 34 of a region's 40 running devices are off, and one relay restarts.
