@@ -162,7 +162,7 @@ This is 7bea9415, three times in a row with new seeds. **None passed.**
 | Void | 9.9 | 76.0 | 228, 50, 21, 19, 8, 528 | 10.4, 15.9 | 5.9 | 1 |
 
 In the last two only the bundles were late: 17 ms at p99, against 2.25 for samples. A bundle counts as late whole if one of its frames missed the last. I suspect devices at 50 ms, which now have two samples in a sweep:
-if the first ends a device's quiet, the second gets an alarm that is already past, and misses the bundle.
+if the first ends a device's quiet, the second gets an alarm that is already past, and misses the bundle. That is not confirmed. Bundles have since gone back to 36 ms.
 
 ## What stands in the way
 
