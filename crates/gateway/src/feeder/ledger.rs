@@ -102,12 +102,24 @@ impl Ledger {
     /// `grow`. The sums of what is claimed follow with [`Self::add_own`].
     #[inline(always)]
     pub fn claims(&mut self, head: &ReadingHead, seats: usize, grow: bool) -> Option<Claims<'_>> {
-        let entry = match self.find(head.window()) {
+        self.claims_at(head.window(), (head.slot(), head.interval), seats, grow)
+    }
+
+    /// The same by window, slot and interval.
+    #[inline(always)]
+    pub fn claims_at(
+        &mut self,
+        window: Window,
+        slot: (u8, nordlicht_wire::Interval),
+        seats: usize,
+        grow: bool,
+    ) -> Option<Claims<'_>> {
+        let entry = match self.find(window) {
             (Ok(index), place) => &mut self.spans[index].1[place],
-            _ if grow => self.entry(head.window()),
+            _ if grow => self.entry(window),
             _ => return None,
         };
-        entry.claims((head.slot(), head.interval), seats, grow)
+        entry.claims(slot, seats, grow)
     }
 
     /// Starts loading the list of spans. Each step of warming needs what the one before has loaded.

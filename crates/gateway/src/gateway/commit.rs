@@ -31,7 +31,7 @@ impl Gateway {
                 if !is_at_ease {
                     owned.intake.pace.forgive();
                 }
-                let has_next = is_at_ease && !is_news && is_mine(owned.feeder);
+                let has_next = is_at_ease && !self.lane.is_at_work && !is_news && is_mine(owned.feeder);
                 let closing = Closing { number, time, floor, credit, has_next };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique, std::mem::take(spare));
                 let copy = replication.standing(owned.placement.copy);

@@ -10,8 +10,9 @@ use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 
 use super::Gateway;
 use super::rhythm::BEATS_A_SECOND;
+use crate::feeder::{Feeder, Ledger};
 use crate::intake::admission::LIVE_MS;
-use crate::intake::turn::{Found, LIVE_FOR_EACH_OLD};
+use crate::intake::turn::{Found, LIVE_FOR_EACH_OLD, Turn};
 use crate::intake::{Context, Limits};
 use crate::workload::Account;
 
@@ -24,6 +25,10 @@ const LEAST_FOR_A_SEAT: usize = 4;
 const READINGS_IN_A_STEP: [usize; 2] = [64, 32_000];
 /// Turns may bring so many readings, which take 16 bytes each. Half as many may wait out of turn.
 const MOST_READINGS: usize = 4_000_000;
+/// Over a link that keeps up, the readings of the window so many before the present one have come.
+const PUNCTUAL_WINDOWS: u64 = 2;
+/// A feeder that has sent no old reading yet is taken to lack only readings of the last so many windows.
+const RECENT_WINDOWS: u64 = 25;
 /// The pages of repairs that may be in flight while the thread keeps up.
 const SPARE_PAGES: usize = 16;
 
@@ -64,6 +69,22 @@ pub struct Lane {
     /// As in [`Limits`].
     is_full: bool,
     step: usize,
+    /// It expects more than a reading for each seat. Commits then vary in how long they take, so no ack may wait for the next.
+    pub is_at_work: bool,
+}
+
+/// The seats whose live readings come on time.
+fn punctual(ledger: &Ledger, now: Window) -> usize {
+    let bits = ledger.get(now.minus(PUNCTUAL_WINDOWS)).and_then(|entry| entry.slot_bits().next());
+    bits.unwrap_or_default().iter().map(|word| word.count_ones() as usize).sum()
+}
+
+/// The readings that the ledger would have since the oldest of the turn, had every seat sent as it does now. Without this,
+/// the last few readings of each backlog would be given the time of a full turn.
+fn lacking(ledger: &Ledger, turn: &Turn, now: Window) -> usize {
+    // The last commit may have come before the later windows had ended.
+    let windows = turn.oldest().min(now.minus(RECENT_WINDOWS)).0..now.minus(2 * PUNCTUAL_WINDOWS).0;
+    windows.map(|it| (turn.usual() / 2).saturating_sub(ledger.mark(Window(it)).readings as usize)).sum()
 }
 
 impl Gateway {
@@ -97,7 +118,8 @@ impl Gateway {
     }
 
     fn note_left_over(&mut self, feeder: FeederId) {
-        if let Some(old) = self.feeders.taking(feeder).map(|it| &it.intake.old).filter(|it| it.queued() > 0) {
+        let old = self.feeders.taking(feeder).map(|it| &it.intake.old);
+        if let Some(old) = old.filter(|it| it.has_a_step(self.lane.step)) {
             self.lane.left_over.push(feeder, old.turn.oldest());
         }
     }
@@ -150,18 +172,28 @@ impl Gateway {
         if old.is_some_and(|it| (1..=it.turn.ration()).contains(&it.queued())) && self.takes_readings(time) {
             self.take_old(feeder, time);
         }
-        let Some(intake) = self.feeders.taking(feeder).map(|it| &mut it.intake) else { return };
+        let Feeder { role, ledger, .. } = self.feeders.of(feeder);
+        let Some(intake) = role.taking_mut().map(|it| &mut it.intake) else { return };
         self.counters.seats_committed += intake.seats() as u64;
         let found = Found {
             seats: intake.seats(),
             live: intake.cells.len(),
+            punctual: punctual(ledger, time.window()),
             queued: intake.old.queued(),
             holds_acks: self.backlogs.holds(feeder),
             has_paused: intake.has_paused(time.window()),
+            has_rested: self.workload.has_rested(),
         };
-        if intake.old.turn.on_commit(found) {
-            self.lane.waiting.push(feeder, intake.old.turn.oldest());
-            self.grant_turns();
+        let old = &mut intake.old;
+        old.repeats.on_commit(old.turn.usual());
+        if old.turn.on_commit(found) {
+            let lacking = lacking(ledger, &old.turn, time.window());
+            if old.turn.on_waiting(lacking.saturating_sub(old.taken.readings as usize)) {
+                old.turn.grant();
+            } else {
+                self.lane.waiting.push(feeder, old.turn.oldest());
+                self.grant_turns();
+            }
         }
         self.note_left_over(feeder);
     }
@@ -177,8 +209,7 @@ impl Gateway {
             seats += owned.intake.seats();
             expected += old.turn.expected();
             out_of_turn += if old.turn.is_under_way() { 0 } else { old.queued() };
-            // These were on their way when the devices were told to stop.
-            if old.turn.is_stopped() && old.queued() > 0 {
+            if old.has_a_step(lane.step) {
                 lane.left_over.push(owned.feeder, old.turn.oldest());
             }
         }
@@ -186,7 +217,7 @@ impl Gateway {
         let at_start = (START_S * live_per_s as f32 * (1.0 - load) / load) as usize;
         let most = (lane.past.iter().sum::<usize>() * 3 / 2).max(at_start).max(LEAST_FOR_A_SEAT * seats);
         lane.room = most.clamp(1, MOST_READINGS).saturating_sub(expected);
-        lane.is_full = out_of_turn > MOST_READINGS / 2;
+        (lane.is_full, lane.is_at_work) = (out_of_turn > MOST_READINGS / 2, expected > seats);
         lane.step = (live_per_s / 10).clamp(READINGS_IN_A_STEP[0], READINGS_IN_A_STEP[1]);
         lane.step_in = lane.step_in.saturating_sub(live_per_s.div_ceil(BEATS_A_SECOND as usize));
         self.grant_turns();

@@ -241,7 +241,7 @@ fn summaries([older, newer]: &mut [Table<'_>; 2], note: &Note) -> [Summary; 2] {
 
 /// The bit of a slot so many windows after an ack's first, or 0 if that is too far.
 #[inline]
-fn bit(dense: bool, step: u64, slot: u8) -> u32 {
+pub fn bit(dense: bool, step: u64, slot: u8) -> u32 {
     let (windows, slots) = if dense { (Ack::DENSE_WINDOWS, 1) } else { (Ack::WINDOWS, 8) };
     if step < windows { 1 << (step as u8 * slots + slot) } else { 0 }
 }
@@ -249,18 +249,31 @@ fn bit(dense: bool, step: u64, slot: u8) -> u32 {
 /// Adds a reading to the last note if it fits there. A device resends its oldest readings first. Only a reading in its
 /// window's first slot can be noted `dense`.
 pub fn note(notes: &mut Vec<Note>, row: &Row, source: u32, dense: bool) {
-    note_printed(notes, (row, print(row)), source, dense);
+    Note::of((row.seat, source), (row.window, bit(dense, 0, row.slot()), dense), print(row)).add_to(notes);
 }
 
-#[inline(always)]
-pub fn note_printed(notes: &mut Vec<Note>, (row, print): (&Row, u32), source: u32, dense: bool) {
-    if let Some(last) =
-        notes.last_mut().filter(|last| (last.seat, last.source, last.dense) == (row.seat, source, dense))
-        && let new @ 1.. = bit(dense, row.window.0.wrapping_sub(last.first.0), row.slot()) & !last.slots
-    {
-        (last.slots, last.fingerprint) = (last.slots | new, last.fingerprint.wrapping_add(print));
-    } else {
-        let (slots, fingerprint) = (bit(dense, 0, row.slot()), print);
-        notes.push(Note { seat: row.seat, source, first: row.window, slots, dense, fingerprint });
+impl Note {
+    #[inline(always)]
+    pub fn of(
+        (seat, source): (SeatId, u32),
+        (first, slots, dense): (Window, u32, bool),
+        fingerprint: u32,
+    ) -> Self {
+        Self { seat, source, first, slots, dense, fingerprint }
+    }
+
+    /// It becomes part of the last note if all of it fits there.
+    #[inline(always)]
+    pub fn add_to(self, notes: &mut Vec<Self>) {
+        let Self { seat, source, first, slots, dense, fingerprint } = self;
+        if let Some(last) =
+            notes.last_mut().filter(|it| (it.seat, it.source, it.dense) == (seat, source, dense))
+            && let Some(new @ 1..) = slots.checked_mul(bit(dense, first.0.wrapping_sub(last.first.0), 0))
+            && new & last.slots == 0
+        {
+            (last.slots, last.fingerprint) = (last.slots | new, last.fingerprint.wrapping_add(fingerprint));
+        } else {
+            notes.push(self);
+        }
     }
 }

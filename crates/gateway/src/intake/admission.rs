@@ -70,6 +70,7 @@ pub struct Quota {
 }
 
 /// Sorts the frames of one feeder that arrived together.
+#[derive(Clone, Copy)]
 pub struct Admission<'a> {
     now_ms: u64,
     oldest_ms: u64,
@@ -104,9 +105,9 @@ impl<'a> Admission<'a> {
         oldest_ms..(self.now_ms + MAX_AHEAD_MS + 1).min(self.vouched.all_until().start_ms())
     }
 
-    /// The same for [`Sort::Old`], within these `windows`.
-    pub fn plain_ms(&self, windows: Range<Window>) -> Range<u64> {
-        self.oldest_ms.max(windows.start.start_ms())..windows.end.min(self.vouched.all_until()).start_ms()
+    /// Those of these `windows` in which a new reading of such a seat is [`Sort::Old`], unless it is live.
+    pub fn plain(&self, windows: Range<Window>) -> Range<Window> {
+        Window::of_ms(self.oldest_ms).max(windows.start)..windows.end.min(self.vouched.all_until())
     }
 
     /// Whether the next live ack of its seat would answer a duplicate anyway. One in a batch may be disputed.

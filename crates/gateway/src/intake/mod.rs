@@ -10,6 +10,7 @@ mod pace;
 pub mod pool;
 mod readings;
 mod rejects;
+mod repeats;
 mod reports;
 pub mod seats;
 mod sieve;

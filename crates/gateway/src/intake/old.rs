@@ -8,16 +8,24 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use nordlicht_runtime::prefetch_all;
 use nordlicht_store::{Block, Cell};
-use nordlicht_wire::{Batch, Interval, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch, WINDOW_MS};
+use nordlicht_wire::{
+    Batch, FeederId, Interval, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch, Window,
+};
 
-use super::acks::{LiveBit, Note, note_printed};
+use super::acks::{LiveBit, Note, bit};
 use super::admission::{Admission, Wanted};
 use super::readings::Taking;
+use super::repeats::Repeats;
 use super::summaries::{Sum, print};
 use super::turn::Turn;
 use super::{Context, Intake, Sender, row};
 use crate::counters::Counters;
+use crate::feeder::Ledger;
+
+/// A frame's seat and readings are loaded from memory while so many before it are taken.
+const FRAMES_AHEAD: usize = 3;
 
 /// What the lane asks of each feeder's queue.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +49,21 @@ struct Frame {
     cells: Range<u32>,
 }
 
+impl Frame {
+    fn cells_in<'a>(&self, step: &'a [Cell]) -> &'a [Cell] {
+        &step[self.cells.start as usize..self.cells.end as usize]
+    }
+
+    fn reading(&self, feeder: FeederId, cell: Cell) -> Reading {
+        let (seat, boot, report) = (Seat { feeder, index: self.seat }, self.boot, self.report);
+        let time_ms = cell.window().start_ms() + u64::from(cell.offset_ms());
+        Reading {
+            head: ReadingHead { seat, time_ms, interval: cell.interval(), boot, report },
+            values: cell.values(),
+        }
+    }
+}
+
 /// The readings that are taken together.
 struct Step {
     frames: Vec<Frame>,
@@ -54,6 +77,7 @@ pub struct Old {
     queued: usize,
     by_seat: Vec<u16>,
     pub turn: Turn,
+    pub repeats: Repeats,
     pub taken: Taken,
 }
 
@@ -66,9 +90,48 @@ pub struct Taken {
     pub readings: u64,
 }
 
+impl Taken {
+    /// Claims and notes the first of a frame's `cells`, while they are new, valid, in the `plain` windows, and in one ack
+    /// and stretch. Returns how many those are.
+    #[inline(always)]
+    fn claim(
+        &mut self,
+        cells: &[Cell],
+        plain: &Range<Window>,
+        source: u32,
+        (ledger, seats): (&mut Ledger, usize),
+    ) -> usize {
+        let (seat, first, interval) = (cells[0].seat(), cells[0].window(), cells[0].interval());
+        let (stretch, dense) = (Stretch::of(first), interval == Interval::Ms200);
+        let windows = first.max(plain.start)..stretch.windows().end.min(plain.end);
+        let (mut slots, mut prints, mut count) = (0, 0u32, 0);
+        for cell in cells {
+            let (row, slot) = (cell.row(), cell.slot());
+            let new = bit(dense, row.window.0.wrapping_sub(first.0), slot);
+            if new == 0 || !windows.contains(&row.window) || !row.values.is_valid() || row.values.is_carried {
+                break;
+            }
+            let claims = ledger.claims_at(row.window, (slot, interval), seats, true);
+            let Some(mut claims) = claims.filter(|it| it.is_free(seat)) else { break };
+            claims.claim(seat);
+            (slots, prints, count) = (slots | new, prints.wrapping_add(print(&row)), count + 1);
+        }
+        if count > 0 {
+            Note::of((seat, source), (first, slots, dense), prints).add_to(&mut self.notes);
+            self.sums.push(Sum::of((stretch, seat), prints, count));
+        }
+        count as usize
+    }
+}
+
 impl Old {
     pub fn queued(&self) -> usize {
         self.queued
+    }
+
+    /// Whether the lane has work here. While a turn goes on, only a full step is worth its planes.
+    pub fn has_a_step(&self, step: usize) -> bool {
+        self.queued > 0 && (self.turn.is_stopped() || self.queued >= step)
     }
 
     /// Whether another frame of this seat may wait. The first half of the queue's limit is for any seat, and each has its
@@ -95,10 +158,9 @@ impl Old {
         lane.is_late && self.queued >= self.turn.ration()
     }
 
+    /// Takes a frame's readings, which are at least one.
     #[inline]
     fn push(&mut self, from: SocketAddr, [seats, most]: [usize; 2], readings: impl Iterator<Item = Reading>) {
-        let mut readings = readings.peekable();
-        let Some(head) = readings.peek().map(|it| it.head) else { return };
         let step = match self.steps.back_mut() {
             Some(step) if step.cells.len() < most => step,
             _ => {
@@ -108,14 +170,18 @@ impl Old {
                 self.steps.push_back_mut(Step { frames, cells })
             }
         };
-        let (seat, start) = (head.seat.index, step.cells.len());
-        step.cells.extend(readings.map(|it| Cell::from(row(&it.head, it.values))));
-        let (cells, count) = (start as u32..step.cells.len() as u32, step.cells.len() - start);
-        step.frames.push(Frame { from, seat, boot: head.boot, report: head.report, cells });
+        let (start, mut boot, mut report) = (step.cells.len(), 0, 0);
+        step.cells.extend(readings.map(|Reading { head, values }| {
+            (boot, report) = (head.boot, head.report);
+            Cell::from(row(&head, values))
+        }));
+        let (first, count) = (step.cells[start], step.cells.len() - start);
+        let (seat, cells) = (first.seat(), start as u32..step.cells.len() as u32);
+        step.frames.push(Frame { from, seat, boot, report, cells });
         self.by_seat.resize(seats, 0);
         self.by_seat[seat as usize] = self.by_seat[seat as usize].saturating_add(count as u16);
         self.queued += count;
-        self.turn.on_arrived(count, head.window());
+        self.turn.on_arrived(count, first.window());
     }
 
     fn pop(&mut self) -> Option<Step> {
@@ -135,18 +201,32 @@ impl Old {
 }
 
 impl Intake {
-    /// Has the authentic readings of one frame wait, which must be dated in the past. Returns how many they are.
+    /// Has the authentic readings of one frame wait. They must be dated in the past, and be at least one.
     #[inline]
     pub(super) fn queue_old(
         &mut self,
         from: SocketAddr,
         readings: impl Iterator<Item = Reading>,
         context: &mut Context<'_>,
-    ) -> usize {
+    ) {
         let before = self.old.queued;
         self.old.push(from, [self.seat_states.len(), context.lane.step], readings);
         context.worker.counters.backlog_queued += (self.old.queued - before) as u64;
-        self.old.queued - before
+    }
+
+    /// Has a batch's old readings wait, and takes the others.
+    #[inline(never)]
+    pub(super) fn take_batch(&mut self, batch: &Batch, taking: &mut Taking<'_>, context: &mut Context<'_>) {
+        let (from, admission) = (self.sources[taking.source as usize], taking.admission);
+        let live = batch.readings().filter(|it| admission.is_live(&it.head)).count();
+        if live == 0 {
+            return self.queue_old(from, batch.readings(), context);
+        } else if live < batch.readings().len() {
+            self.queue_old(from, batch.readings().filter(|it| !admission.is_live(&it.head)), context);
+        }
+        for reading in batch.readings().filter(|it| admission.is_live(&it.head)) {
+            self.take_opened(&reading, taking, context);
+        }
     }
 
     /// Makes one step of the waiting readings part of the next commit. Returns how many that step had.
@@ -154,47 +234,34 @@ impl Intake {
     pub fn take_old(&mut self, context: &mut Context<'_>) -> usize {
         let Some(Step { mut frames, cells }) = self.old.pop() else { return 0 };
         // One ack then covers all of a seat's frames.
-        frames.sort_unstable_by_key(|it| (it.seat, it.cells.start));
+        frames.sort_unstable_by_key(|it| u64::from(it.seat) << 32 | u64::from(it.cells.start));
         let admission =
             Admission::new(context.time, context.time_is_sure, Wanted::ALL, context.table, context.vouched);
         // A younger reading may still share a live ack, or add to a window of power, so it goes the way of live ones.
-        let plain_ms = admission.plain_ms(self.all_enrolled_from..self.first.minus(LiveBit::WINDOWS_BEFORE));
+        let plain = admission.plain(self.all_enrolled_from..self.first.minus(LiveBit::WINDOWS_BEFORE));
         let (seats, latest_ms) = (self.seat_states.len(), context.time.window().end_ms() + MAX_AHEAD_MS);
         let taking = &mut Taking::of_old(admission, Sender::of(frames[0].from));
         let (mut new, cells_before) = (std::mem::take(&mut context.worker.old_cells), self.cells.len());
         new.clear();
         for (index, frame) in frames.iter().enumerate() {
-            frames.get(index + 2).inspect(|later| self.warm_seat(later.seat as usize));
-            (taking.source, taking.sender) = (self.source(frame.from, true), Sender::of(frame.from));
-            let (seat, ends, mut newest) = (frame.seat, self.seat_states[frame.seat as usize].ends, None);
-            for cell in &cells[frame.cells.start as usize..frame.cells.end as usize] {
-                let row = cell.row();
-                let head = ReadingHead {
-                    seat: Seat { feeder: self.feeder, index: seat },
-                    time_ms: row.window.0 * WINDOW_MS + u64::from(row.offset_ms),
-                    interval: row.interval,
-                    boot: frame.boot,
-                    report: frame.report,
-                };
-                let is_plain = !ends
-                    && plain_ms.contains(&head.time_ms)
-                    && row.values.is_valid()
-                    && !row.values.is_carried;
-                if is_plain
-                    && let Some(mut claims) = context.ledger.claims(&head, seats, true)
-                    && claims.is_free(seat)
-                {
-                    claims.claim(seat);
-                    new.push(*cell);
-                    let (print, Taken { notes, sums, .. }) = (print(&row), &mut self.old.taken);
-                    note_printed(notes, (&row, print), taking.source, row.interval == Interval::Ms200);
-                    Sum::add(sums, (Stretch::of(row.window), seat), print);
-                    newest = Some((head, row.values));
-                } else {
-                    self.take_opened(&Reading { head, values: row.values }, taking, context);
-                }
+            if let Some(later) = frames.get(index + FRAMES_AHEAD) {
+                self.warm_seat(later.seat as usize);
+                prefetch_all(later.cells_in(&cells));
             }
-            if let Some((head, values)) = newest {
+            (taking.source, taking.sender) = (self.source(frame.from, true), Sender::of(frame.from));
+            let (seat, mut rest, new_before) = (frame.seat, frame.cells_in(&cells), new.len());
+            let plain =
+                if self.seat_states[seat as usize].ends { Window(0)..Window(0) } else { plain.clone() };
+            while let Some(&first) = rest.first() {
+                let count = self.old.taken.claim(rest, &plain, taking.source, (context.ledger, seats));
+                if count == 0 {
+                    self.take_opened(&frame.reading(self.feeder, first), taking, context);
+                }
+                new.extend_from_slice(&rest[..count]);
+                rest = &rest[count.max(1)..];
+            }
+            if let Some(&newest) = new[new_before..].last() {
+                let Reading { head, values } = frame.reading(self.feeder, newest);
                 self.headrooms.seats(seats)[seat as usize].on_reading(&head, &values, latest_ms);
                 self.headrooms.dormant.wake([seat].into_iter());
             }

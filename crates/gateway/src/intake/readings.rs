@@ -26,7 +26,7 @@ const DENSE_ONE_IN: usize = 5;
 
 /// A run while it is taken.
 pub(super) struct Taking<'a> {
-    admission: Admission<'a>,
+    pub admission: Admission<'a>,
     /// The sample times of usual readings.
     usual_ms: Range<u64>,
     pub source: u32,
@@ -175,15 +175,7 @@ impl Intake {
             }
             Frames::Batch(frame) => {
                 if let Some(batch) = self.open_batch(frame, context) {
-                    let old = batch.readings().filter(|it| !taking.admission.is_live(&it.head));
-                    let count = self.queue_old(run.from, old, context);
-                    if count < batch.readings().len() {
-                        for reading in batch.readings() {
-                            if taking.admission.is_live(&reading.head) {
-                                self.take_opened(&reading, taking, context);
-                            }
-                        }
-                    }
+                    self.take_batch(&batch, taking, context);
                 }
             }
         }
@@ -226,13 +218,7 @@ impl Intake {
                 }
             }
         }
-        if self.old.sheds_late(context.lane) {
-            let before = sieve.unusual.len();
-            let may_stay =
-                |it: ReadingHead| taking.admission.is_live(&it) || it.time_ms < context.lane.resent_before_ms;
-            sieve.unusual.retain(|place| may_stay(head(at(place))));
-            context.worker.counters.shed_backlog += (before - sieve.unusual.len()) as u64;
-        }
+        self.shed_at_a_glance(frames, &mut sieve.unusual, &taking.admission, context);
         let mut rest = &sieve.unusual[..];
         while !rest.is_empty() {
             let done = self.take_unusual(frames, rest, taking, context);

@@ -45,13 +45,9 @@ pub struct Sum {
 }
 
 impl Sum {
-    /// Adds a reading's print to the last sum, or to a new one.
     #[inline(always)]
-    pub fn add(all: &mut Vec<Self>, place: (Stretch, SeatId), print: u32) {
-        match all.last_mut().filter(|last| last.place == place) {
-            Some(last) => (last.prints, last.readings) = (last.prints.wrapping_add(print), last.readings + 1),
-            None => all.push(Self { place, prints: print, readings: 1 }),
-        }
+    pub fn of(place: (Stretch, SeatId), prints: u32, readings: u32) -> Self {
+        Self { place, prints, readings }
     }
 }
 

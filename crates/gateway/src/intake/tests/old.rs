@@ -176,3 +176,51 @@ fn duplicates_beyond_a_commits_ration_are_opened_only_with_time_to_spare() {
         }
     }
 }
+
+#[test]
+fn a_batch_that_spans_stretches_gaps_and_saved_readings_has_each_new_one_acked_once() {
+    for interval in (0..4).map(Interval::from_bits) {
+        let at = |step: i64| reading(0, 200_000 - step * i64::from(interval.ms()));
+        let all = (0..150).filter(|step| step % 7 != 3).take(Batch::MAX).map(at);
+        let all = Vec::from_iter(all.map(|it| Reading { head: ReadingHead { interval, ..it.head }, ..it }));
+        let mut bench = busy();
+        send(&mut bench, &all[40..45]);
+        bench.take_old();
+        bench.commit();
+        send(&mut bench, &all);
+        bench.take_old();
+        assert_eq!(bench.taken() as usize, all.len() - 5);
+        let acks = bench.acks();
+        for (_, ack) in &acks {
+            let named = all.iter().filter(|it| ack.covers(it.head.window(), it.head.slot()));
+            assert_eq!(ack.fingerprint, named.map(Reading::print).fold(0, u32::wrapping_add));
+        }
+        let is_acked = |it: &Reading| verdicts(&acks, 1, *it) == [Verdict::Saved];
+        assert!(all[..40].iter().chain(&all[45..]).all(is_acked), "{interval:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_replays_is_shed_unopened_and_the_new_readings_among_them_are_kept() {
+    for has_rested in [false, true] {
+        let mut bench = bench();
+        let replays =
+            Vec::from_iter((0..200).map(|it| sealed(reading(it % 10, 20_000 + 200 * i64::from(it)))));
+        bench.take(&replays);
+        bench.commit();
+        bench.intake.old.repeats.on_commit(24);
+        bench.has_rested = has_rested;
+        bench.take(&replays);
+        let opened = bench.worker.counters.duplicates_accepted;
+        bench.commit();
+        bench.take(&[&replays[..], &[reading(0, 0), reading(1, 3000)].map(sealed)].concat());
+        assert_eq!(
+            (bench.worker.counters.duplicates_accepted, bench.taken()),
+            (opened, 1 + u64::from(has_rested))
+        );
+
+        (0..2).for_each(|_| bench.intake.old.repeats.on_commit(24));
+        bench.take(&replays[..1]);
+        assert_eq!(bench.worker.counters.duplicates_accepted, opened + 1, "the flood has ended");
+    }
+}
