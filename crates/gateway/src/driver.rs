@@ -179,7 +179,7 @@ impl Host for Io<'_> {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        let (batch, received) = self.reader.read(now, gateway.uses_threads());
+        let (batch, received) = self.reader.read(now, gateway.uses_threads(), gateway.workload.is_flooded());
         hand_over(batch, gateway, now, &mut self.replies);
         received
     }
@@ -190,6 +190,7 @@ impl Host for Io<'_> {
             self.node.add_counters(report);
             self.socket.add_counters(report);
             report.counters.insert("gateway_reads_dropped".to_owned(), self.dropped_reads);
+            report.counters.insert("gateway_shed_stale_datagrams".to_owned(), self.reader.dropped);
         };
         gateway.tick(now, add_counters, &mut self.out);
         self.pulse.on_sent(&self.out);

@@ -45,6 +45,8 @@ pub struct Received {
     pub fill: f64,
     /// More may wait.
     pub is_full: bool,
+    /// Readings are being lost: a socket has just overflowed, or they have waited there for too long.
+    pub loses: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -113,12 +115,13 @@ impl Turns {
         let mut now = start;
         let is_queued = now >= self.reads_at
             && loop {
-                let Received { fill, is_full } = host.receive(gateway, now);
+                let Received { fill, is_full, loses } = host.receive(gateway, now);
                 (now, self.arrived) = (host.now(), self.arrived + fill);
                 self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
                 let account = &mut gateway.workload.account;
                 (account.at, account.queued_for) = (now, now.since(self.queued_since.unwrap_or(now)));
                 account.emptied_at = if is_full { account.emptied_at } else { now };
+                gateway.workload.on_received(loses);
                 if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
                     break is_full;
                 }
@@ -130,7 +133,7 @@ impl Turns {
         }
 
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
-        let least = if gateway.has_overdue_commits() { LONGEST_SLICE } else { SLICE };
+        let least = if gateway.must_finish_first() { LONGEST_SLICE } else { SLICE };
         let slice = now.since(start).max(least);
         let has_more = defer(now, slice, |step, now| {
             let spare_steps = gateway.workload.spare_steps;
@@ -141,7 +144,7 @@ impl Turns {
             gateway.workload.account.at = end;
             (worked, end)
         });
-        self.deferred_for = if gateway.has_overdue_commits() { SLICE } else { host.now().since(now) };
+        self.deferred_for = if gateway.must_finish_first() { SLICE } else { host.now().since(now) };
         // Datagrams have come while it worked, so a rest now would be no sign that it keeps up.
         if has_more || is_queued || self.deferred_for > LONGEST_UNREAD {
             return Rest::None;
@@ -233,7 +236,7 @@ mod tests {
 
         fn receive(&mut self, _: &mut Gateway, _: Mono) -> Received {
             self.received_us += 1000;
-            Received { fill: 1.0, is_full: true }
+            Received { fill: 1.0, is_full: true, loses: true }
         }
 
         fn tick(&mut self, _: &mut Gateway, _: Mono) {

@@ -13,6 +13,8 @@ const BEATS: usize = 8;
 /// For so long after a rest, work that could wait is done at once. Live readings may wait that long for such work.
 const LATELY: Duration = Duration::from_millis(50);
 const SWAMPED_AFTER: Duration = Duration::from_millis(500);
+/// Dropping what has waited empties the sockets, so a flood is over only once nothing has been lost for so long.
+const FLOOD_LASTS: Duration = Duration::from_millis(500);
 /// So long after a thread was swamped or stood still, devices' readings still have the gaps of that.
 const GAPS_LAST: Duration = Duration::from_secs(1);
 /// A thread that runs urgent work for less than this share of the time wakes no others. If it is waiting for a core, so would they.
@@ -46,6 +48,7 @@ pub struct Workload {
     load: f64,
     running: f64,
     gaps_until: Mono,
+    flooded_until: Mono,
     /// Counts the steps of work that could have waited, so that their time is kept out of the load.
     pub spare_steps: u64,
 }
@@ -53,7 +56,10 @@ pub struct Workload {
 impl Workload {
     pub fn beat(&mut self) {
         let now = self.account;
-        if self.is_swamped() || self.past.back().is_some_and(|last| now.at.since(last.at) > SWAMPED_AFTER) {
+        if self.is_swamped()
+            || self.is_flooded()
+            || self.past.back().is_some_and(|last| now.at.since(last.at) > SWAMPED_AFTER)
+        {
             self.gaps_until = now.at + GAPS_LAST;
         }
         self.past.push_back(now);
@@ -87,6 +93,19 @@ impl Workload {
     /// Whether gaps in the readings that come now may be the gateway's own fault.
     pub fn has_caused_gaps(&self) -> bool {
         self.account.at < self.gaps_until
+    }
+
+    /// The sockets have been read, and the gateway `loses` readings there or not.
+    pub fn on_received(&mut self, loses: bool) {
+        if loses && (self.is_swamped() || self.is_flooded()) {
+            self.flooded_until = self.account.at + FLOOD_LASTS;
+        }
+    }
+
+    /// Whether it is swamped and loses readings, and so had better choose which. Until then it may yet catch up without any
+    /// loss, and every device has its acks, if late.
+    pub fn is_flooded(&self) -> bool {
+        self.account.at < self.flooded_until
     }
 
     pub fn busy(&self) -> f32 {
@@ -140,5 +159,18 @@ mod tests {
             workload.has_caused_gaps()
         });
         assert_eq!(blamed, [false, true, false]);
+    }
+
+    #[test]
+    fn it_is_flooded_from_a_loss_while_swamped_until_the_losses_end() {
+        let mut workload = Workload::default();
+        let steps = [(100, true), (600, false), (700, true), (0, true), (0, false), (0, false), (0, true)];
+        let flooded = steps.map(|(queued_ms, loses)| {
+            workload.account.at = workload.account.at + Duration::from_millis(300);
+            workload.account.queued_for = Duration::from_millis(queued_ms);
+            workload.on_received(loses);
+            workload.is_flooded()
+        });
+        assert_eq!(flooded, [false, false, true, true, true, false, false]);
     }
 }

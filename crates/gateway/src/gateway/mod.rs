@@ -50,8 +50,6 @@ use crate::replication::{OVERDUE, Replication};
 use crate::saved_roster::{SavedRoster, Standing};
 use crate::workload::Workload;
 
-/// A swamped gateway waits for up to so many rounds until a feeder has a reading for each seat.
-const SWAMPED_ROUNDS: u64 = 4;
 /// One step of work commits about so many readings on each thread. A feeder counts as many more as the second says.
 const READINGS_IN_A_STEP: [usize; 2] = [16_000, 100];
 
@@ -311,8 +309,11 @@ impl Gateway {
         true
     }
 
-    /// Whether a full commit has waited for two beats.
-    pub(crate) fn has_overdue_commits(&mut self) -> bool {
+    /// Whether what it has taken comes before any more: it can't take all anyway, or a full commit has waited for two beats.
+    pub(crate) fn must_finish_first(&mut self) -> bool {
+        if self.workload.is_flooded() {
+            return true;
+        }
         let oldest = self.rhythm.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
         oldest.is_some_and(|owned| {
             self.rhythm.beats >= owned.last_commit + 2 && owned.intake.cells.len() >= 2 * owned.intake.seats()
@@ -412,15 +413,8 @@ impl Gateway {
             // A change of phase must not make acks late, and a gateway that hands over may be about to stop.
             let longest = if role.handing_over_since().is_some() { ROUND / 4 } else { ROUND };
             let Some(owned) = role.taking_mut() else { continue };
-            // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
-            let is_thin = self.workload.is_swamped() && owned.intake.cells.len() < owned.intake.seats();
-            let waited = self.rhythm.beats - owned.last_commit;
-            let is_due = if is_thin {
-                waited >= SWAMPED_ROUNDS * longest
-            } else {
-                self.rhythm.phase_of([self.me.index, owned.placement.copy], owned.rank) == phase
-                    || waited >= longest
-            };
+            let is_due = self.rhythm.phase_of([self.me.index, owned.placement.copy], owned.rank) == phase
+                || self.rhythm.beats - owned.last_commit >= longest;
             if is_due && !self.rhythm.to_commit.contains(&owned.feeder) {
                 owned.last_commit = self.rhythm.beats;
                 self.rhythm.to_commit.push_back(owned.feeder);

@@ -103,13 +103,18 @@ impl RecvBatch {
         self.datagrams.iter().map(|(from, local, range, _)| (*from, *local, &self.bytes[range.clone()]))
     }
 
-    /// Each datagram with how long ago it arrived: see [`super::DeviceSocket::sorted`]. A step of the wall clock makes
+    /// Each datagram with how long ago it arrived: see [`super::DeviceSocket::stamped`]. A step of the wall clock makes
     /// that wrong for the datagrams that were waiting.
     pub fn iter_with_age(&self) -> impl Iterator<Item = (SocketAddr, Duration, &[u8])> {
-        let now_us = crate::clock::wall_us() as u32;
-        let age =
-            move |stamp_us| Duration::from_micros(now_us.wrapping_sub(stamp_us).cast_signed().max(0) as u64);
+        let age = ages();
         self.datagrams.iter().map(move |(from, _, range, us)| (*from, age(*us), &self.bytes[range.clone()]))
+    }
+
+    /// Drops the datagrams that [arrived](Self::iter_with_age) longer ago than this, and returns how many.
+    pub fn drop_older_than(&mut self, most: Duration) -> usize {
+        let (age, before) = (ages(), self.len());
+        self.datagrams.retain(|(.., stamp_us)| age(*stamp_us) <= most);
+        before - self.len()
     }
 
     /// Keeps the datagrams for which `keep` gives a source, and a count of bytes to cut off the front.
@@ -188,6 +193,12 @@ impl RecvBatch {
         }
         taken
     }
+}
+
+/// Tells how long ago an [`Arrival::stamp_us`] was.
+fn ages() -> impl Fn(u32) -> Duration {
+    let now_us = crate::clock::wall_us() as u32;
+    move |stamp_us| Duration::from_micros(now_us.wrapping_sub(stamp_us).cast_signed().max(0) as u64)
 }
 
 /// Datagrams to send. Consecutive ones of equal length to one address, and a shorter one after them, cost

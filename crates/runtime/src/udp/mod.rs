@@ -116,13 +116,18 @@ impl DeviceSocket {
         Ok(self)
     }
 
-    /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. The
-    /// kernel also notes each arrival's time, for [`RecvBatch::iter_with_age`].
+    /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. It is
+    /// [`Self::stamped`] too.
     pub fn sorted(self, first_bytes: &'static [u8]) -> io::Result<Self> {
+        // The kernel would sort a merged burst by its first datagram alone.
         setsockopt(&self.as_fd(), sockopt::UdpGroSegment, &false)?;
-        let sorted = self.sorted_in_bursts(first_bytes)?;
-        sorted.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
-        Ok(sorted)
+        self.sorted_in_bursts(first_bytes)?.stamped()
+    }
+
+    /// Has the kernel note each arrival's time, for [`RecvBatch::iter_with_age`]. Call it once all parts are there.
+    pub fn stamped(self) -> io::Result<Self> {
+        self.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
+        Ok(self)
     }
 
     /// [`Self::sorted`] without times, and with bursts left merged. A burst goes by its first datagram.

@@ -179,3 +179,31 @@ fn every_socket_of_a_port_merges_bursts_unless_the_port_is_sorted() {
     assert_eq!(merges(bind("127.0.0.1:0").divided(2).unwrap().with_spare_part().unwrap()), [true; 3]);
     assert_eq!(merges(bind("127.0.0.1:0").sorted(&[1, 2]).unwrap()), [false; 3]);
 }
+
+#[test]
+fn a_read_in_order_stops_at_its_bytes_and_leaves_later_parts_alone() {
+    let (sender, receiver) = (bind("127.0.0.1:0"), bind("127.0.0.1:0").sorted(&[0, 1]).unwrap());
+    for first in [0, 1, 2].repeat(3) {
+        assert!(sender.send_to(receiver.local_addr(), &[first; 1000]));
+    }
+    let (mut batch, mut firsts, mut arrivals) = (RecvBatch::new(64), Vec::new(), [0; 3]);
+    until(|| {
+        receiver
+            .recv_in_order(&[2, 0, 1], (&mut batch, 4000), |part, taken| arrivals[part] += taken.arrivals);
+        assert!(batch.len() <= 2 && batch.is_full() == (batch.len() == 2));
+        firsts.extend(batch.iter().map(|(_, datagram)| datagram[0]));
+        (firsts.len() == 9).then_some(())
+    });
+    assert_eq!((firsts, arrivals), (vec![2, 2, 2, 0, 0, 0, 1, 1, 1], [3; 3]));
+}
+
+#[test]
+fn only_datagrams_that_have_waited_are_dropped_for_their_age() {
+    let (sender, receiver) = (bind("127.0.0.1:0"), bind("127.0.0.1:0").stamped().unwrap());
+    let mut batch = RecvBatch::new(1);
+    assert!(sender.send_to(receiver.local_addr(), &[1]));
+    until(|| (receiver.recv(&mut batch) == 1).then_some(()));
+    std::thread::sleep(Duration::from_millis(20));
+    assert_eq!([DEADLINE, Duration::from_millis(10)].map(|age| batch.drop_older_than(age)), [0, 1]);
+    assert!(batch.is_empty());
+}

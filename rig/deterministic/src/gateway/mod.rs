@@ -60,6 +60,7 @@ struct Io {
     counted: Nanos,
     socket: VecDeque<(SocketAddr, Vec<u8>)>,
     queued_frames: u64,
+    has_overflowed: bool,
     messages: VecDeque<(NodeId, Message)>,
     disk: DiskThreads,
     out: Outbox,
@@ -87,7 +88,21 @@ impl GatewayProcess {
         let worker = Worker::new(disk, stored.sealed.clone(), reader, archive);
         let (at, disk) = (network.now * 1000, DiskThreads::new(id.index, weight, writer, stored, worker));
         let (ran, counted, socket, queued_frames, messages, out, outputs) = Default::default();
-        let io = Io { clock, weight, at, ran, counted, socket, queued_frames, messages, disk, out, outputs };
+        let has_overflowed = false;
+        let io = Io {
+            clock,
+            weight,
+            at,
+            ran,
+            counted,
+            socket,
+            queued_frames,
+            has_overflowed,
+            messages,
+            disk,
+            out,
+            outputs,
+        };
         Some(Self { id, gateway, turns: Turns::default(), io, rest: Rest::None })
     }
 
@@ -104,6 +119,7 @@ impl GatewayProcess {
                 io.queued_frames += frames(&bytes).count() as u64;
                 io.socket.push_back((from.address(), bytes));
             }
+            (_, Payload::Datagram(_)) => io.has_overflowed = true,
             _ => {}
         }
     }
@@ -200,7 +216,7 @@ impl Host for Io {
             self.spend_counted(gateway);
         }
         let fill = (taken * self.weight.max(1)) as f64 / costs::SOCKET_FRAMES as f64;
-        Received { fill, is_full: !self.socket.is_empty() }
+        Received { fill, is_full: !self.socket.is_empty(), loses: std::mem::take(&mut self.has_overflowed) }
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
