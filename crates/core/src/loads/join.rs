@@ -15,11 +15,11 @@ pub const HEARD_MS: i32 = Load::HEARD_MS as i32;
 /// A hello is later than a reading only by this much. Less may be a difference of their paths.
 pub const LATER_MS: i32 = 600;
 /// A device that lacks acks greets again within this time.
-const TELLING_MS: i32 = 4000;
+pub const TELLING_MS: i32 = 4000;
 /// A device that runs has told its relays that it lacks acks within this time of its last word.
 pub const QUIET_MS: i32 = 6500;
 /// A device that has just lost its links still holds its command, and a load that shows the end takes a round more.
-const FADING_MS: i32 = 2600;
+pub const FADING_MS: i32 = 2600;
 /// A reading or hello of this age is forgotten.
 pub const FORGOTTEN_MS: i32 = Claims::ABSENCE.as_millis() as i32;
 

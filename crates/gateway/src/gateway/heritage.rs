@@ -25,7 +25,8 @@ const ARRIVING_BEATS: u64 = 3 * BEATS_A_SECOND;
 /// A search may pass over all windows of a ledger, so only so many begin in a beat.
 const SEARCHES_AT_ONCE: usize = 16;
 
-/// A device reports a change at most this often, so its baseline is saved no more often.
+/// A device reports a change at most this often, so its baseline is saved no more often. With very many silent seats, which
+/// may take five times the room, it is saved as often as those are told.
 const SAVING_BEATS: u64 = 5 * BEATS_A_SECOND;
 
 fn tell(to: u16, feeder: FeederId, seats: Vec<SilentSeat>, out: &mut Outbox) {
@@ -83,7 +84,8 @@ impl Gateway {
             }
         }
         if self.rhythm.beats >= self.live.baselines_due {
-            self.live.baselines_due = self.rhythm.beats + SAVING_BEATS;
+            self.live.baselines_due =
+                self.rhythm.beats + SAVING_BEATS.max(silent / ALL_SEATS_A_SECOND * BEATS_A_SECOND);
             self.save_baselines(time);
         }
     }

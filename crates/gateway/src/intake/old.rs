@@ -8,14 +8,16 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_store::{Block, Cell};
 use nordlicht_wire::{
-    Batch, FeederId, Interval, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch, Window,
+    Batch, Credit, FeederId, Interval, Kind, MAX_AHEAD_MS, Reading, ReadingHead, Seat, SeatId, Stretch,
+    Window,
 };
 
 use super::acks::{LiveBit, Note, bit};
-use super::admission::{Admission, Wanted};
+use super::admission::{Admission, MOST_BATCHES, Wanted};
 use super::readings::Taking;
 use super::repeats::Repeats;
 use super::summaries::{Sum, print};
@@ -129,9 +131,9 @@ impl Old {
         self.queued
     }
 
-    /// Whether the lane has work here. While a turn goes on, only a full step is worth its planes.
+    /// Whether the lane has work here. While devices have a credit, only a full step is worth its planes.
     pub fn has_a_step(&self, step: usize) -> bool {
-        self.queued > 0 && (self.turn.is_stopped() || self.queued >= step)
+        self.queued > 0 && (self.turn.credit() == Credit(0) || self.queued >= step)
     }
 
     /// Whether another frame of this seat may wait. The first half of the queue's limit is for any seat, and each has its
@@ -214,9 +216,34 @@ impl Intake {
         context.worker.counters.backlog_queued += (self.old.queued - before) as u64;
     }
 
-    /// Has a batch's old readings wait, and takes the others.
+    /// Takes a batch if it is authentic and there is room for it.
     #[inline(never)]
-    pub(super) fn take_batch(&mut self, batch: &Batch, taking: &mut Taking<'_>, context: &mut Context<'_>) {
+    pub(super) fn open_batch(&mut self, frame: &[u8], taking: &mut Taking<'_>, context: &mut Context<'_>) {
+        let Some(Seat { index: seat, .. }) = Kind::Batch.seat(frame) else { return };
+        let (seats, counters) = (self.seat_states.len(), &mut context.worker.counters);
+        let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
+            counters.rejected_unknown_seat += 1;
+            return;
+        };
+        if seat_state.quota.batches == MOST_BATCHES {
+            counters.shed_over_credit += Batch::count_of(frame) as u64;
+        } else if !self.old.has_room(seat, seats, context.lane) {
+            counters.shed_backlog += Batch::count_of(frame) as u64;
+        } else if let Ok(batch) =
+            &self.next_keys.open(seat, &mut seat_state.key, |key| Batch::open(frame, key))
+        {
+            seat_state.quota.batches += 1;
+            self.stirred.add(seat);
+            self.take_batch(batch, taking, context);
+        } else {
+            self.contacts.on_refused(seat, Cause::WrongKey);
+            counters.rejected_forged += 1;
+        }
+    }
+
+    /// Has a batch's old readings wait, and takes the others.
+    #[inline(always)]
+    fn take_batch(&mut self, batch: &Batch, taking: &mut Taking<'_>, context: &mut Context<'_>) {
         let (from, admission) = (self.sources[taking.source as usize], taking.admission);
         let live = batch.readings().filter(|it| admission.is_live(&it.head)).count();
         if live == 0 {

@@ -8,15 +8,13 @@ use std::ops::Range;
 use nordlicht_cipher::Opening;
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at, preload};
-use nordlicht_wire::{
-    Batch, HEADER, Key, Kind, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS,
-};
+use nordlicht_wire::{HEADER, Key, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS};
 
 use super::sieve::{Frame, Fresh, Sieve, head};
 use super::slot::{Known, Slot};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
-use crate::intake::admission::{Admission, MOST_BATCHES, Sort, Wanted, shed};
+use crate::intake::admission::{Admission, Sort, Wanted, shed};
 use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie before and after the first.
@@ -173,11 +171,7 @@ impl Intake {
                 }
                 context.worker.unbatched = unbatched;
             }
-            Frames::Batch(frame) => {
-                if let Some(batch) = self.open_batch(frame, context) {
-                    self.take_batch(&batch, taking, context);
-                }
-            }
+            Frames::Batch(frame) => self.open_batch(frame, taking, context),
         }
         if !taking.is_answered && self.cells.len() == cells_before {
             self.sources.truncate(sources_before);
@@ -195,7 +189,7 @@ impl Intake {
         context: &mut Context<'_>,
     ) {
         let at = |place: &u16| &frames[usize::from(*place)];
-        sieve.start(frames);
+        self.start_sieve(frames, sieve, &taking.admission, context);
         let mut has_all_seats = false;
         while !sieve.is_done() {
             sieve.sift(frames, &taking.usual_ms, context.ledger);
@@ -317,29 +311,6 @@ impl Intake {
             }
         }
         1
-    }
-
-    fn open_batch(&mut self, frame: &[u8], context: &mut Context<'_>) -> Option<Batch> {
-        let (seat, counters) = (Kind::Batch.seat(frame)?.index, &mut context.worker.counters);
-        let seats = self.seat_states.len();
-        let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
-            return shed(&mut counters.rejected_unknown_seat);
-        };
-        if seat_state.quota.batches == MOST_BATCHES {
-            counters.shed_over_credit += Batch::count_of(frame) as u64;
-            return None;
-        }
-        if !self.old.has_room(seat, seats, context.lane) {
-            counters.shed_backlog += Batch::count_of(frame) as u64;
-            return None;
-        }
-        let Ok(batch) = self.next_keys.open(seat, &mut seat_state.key, |key| Batch::open(frame, key)) else {
-            self.contacts.on_refused(seat, Cause::WrongKey);
-            return shed(&mut counters.rejected_forged);
-        };
-        seat_state.quota.batches += 1;
-        self.stirred.add(seat);
-        Some(batch)
     }
 
     /// Takes any authentic reading.

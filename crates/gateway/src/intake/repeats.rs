@@ -3,10 +3,10 @@
 //! Replays that no concentrator has marked come among the live readings, and may be nine times as many. Each can then be
 //! given about 5 ns. The usual way of a duplicate takes several times that, and its answer more than a live reading.
 
-use nordlicht_wire::ReadingHead;
+use nordlicht_wire::{Reading, ReadingHead};
 
 use super::admission::Admission;
-use super::sieve::{Frame, head};
+use super::sieve::{Frame, Sieve, head};
 use super::{Context, Intake};
 
 /// In a flood, each commit still gives the usual way to so many frames, and to one for so many live readings.
@@ -30,16 +30,31 @@ impl Repeats {
         self.looks = Some(if is_flood { LEAST_LOOKS + usual / LIVE_FOR_A_LOOK } else { most });
     }
 
-    /// Counts further ones. True if they belong to a flood that has had its looks.
+    /// Whether further ones belong to a flood that has had its looks.
     #[inline]
-    fn add(&mut self, count: usize) -> bool {
-        let is_flood = self.looks.is_some_and(|looks| self.count >= looks);
-        self.count += count;
-        is_flood
+    fn are_a_flood(&self) -> bool {
+        self.looks.is_some_and(|looks| self.count >= looks)
     }
 }
 
 impl Intake {
+    /// A lost reading's retry is among a flood's old frames, and is looked for only with time to spare.
+    #[inline]
+    pub(super) fn start_sieve(
+        &mut self,
+        frames: &[Frame],
+        sieve: &mut Sieve,
+        admission: &Admission<'_>,
+        context: &mut Context<'_>,
+    ) {
+        if context.has_rested || !self.old.repeats.are_a_flood() {
+            return sieve.start(frames);
+        }
+        let shed = sieve.start_with(frames, |it| !Reading::is_one(it) | admission.is_live(&head(it)));
+        self.old.repeats.count += shed;
+        context.worker.counters.shed_duplicates += shed as u64;
+    }
+
     /// Removes those of a train's `unusual` places whose frames get no closer look.
     #[inline]
     pub(super) fn shed_at_a_glance(
@@ -47,12 +62,12 @@ impl Intake {
         frames: &[Frame],
         unusual: &mut Vec<u16>,
         admission: &Admission<'_>,
-        Context { ledger, worker, lane, has_rested, .. }: &mut Context<'_>,
+        Context { ledger, worker, lane, .. }: &mut Context<'_>,
     ) {
-        if self.old.repeats.add(unusual.len()) {
-            // A lost reading's retry is among the old ones, and is looked for only with time to spare.
-            let is_new = |it: &ReadingHead| (*has_rested || admission.is_live(it)) && !ledger.holds(it);
-            worker.counters.shed_duplicates += keep(frames, unusual, is_new);
+        let are_a_flood = self.old.repeats.are_a_flood();
+        self.old.repeats.count += unusual.len();
+        if are_a_flood {
+            worker.counters.shed_duplicates += keep(frames, unusual, |it| !ledger.holds(it));
         }
         if self.old.sheds_late(*lane) {
             let may_stay = |it: &ReadingHead| admission.is_live(it) || it.time_ms < lane.resent_before_ms;

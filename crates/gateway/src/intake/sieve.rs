@@ -42,6 +42,20 @@ impl Sieve {
         self.fresh.len() + self.waiting[0].len()
     }
 
+    /// Starts with only the frames that are `kept`. Returns how many others there are.
+    #[inline(always)]
+    pub fn start_with(&mut self, frames: &[Frame], is_kept: impl Fn(&Frame) -> bool) -> usize {
+        self.start(frames);
+        let (places, mut kept) = (&mut self.waiting[0], 0);
+        // Without a branch, since nothing tells which frames a flood puts where.
+        for (place, frame) in (0..).zip(frames) {
+            places[kept] = place;
+            kept += usize::from(is_kept(frame));
+        }
+        places.truncate(kept);
+        frames.len() - kept
+    }
+
     pub fn is_done(&self) -> bool {
         self.waiting[0].is_empty()
     }

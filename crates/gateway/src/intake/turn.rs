@@ -118,14 +118,16 @@ impl Turn {
                 (self.left, self.is_strained) = (queued, self.is_strained || before == Stage::Calm);
                 Stage::Stopped { commits: 0 }
             }
-            Stage::Sending { quiet, is_new }
-                if !have_returned && (self.wants_more || quiet < QUIET_COMMITS) =>
-            {
+            Stage::Sending { quiet, is_new } if !has_paused && (self.wants_more || quiet < QUIET_COMMITS) => {
                 let (credit, is_tried) = (self.turn_credit(), self.wants_more && !is_new);
                 if is_tried {
                     self.adjust_credit();
                 }
-                self.asked = arrived * self.turn_credit() / credit;
+                self.asked = if have_returned {
+                    self.room() * usize::from(FIRST_CREDIT)
+                } else {
+                    arrived * self.turn_credit() / credit
+                };
                 self.coming += self.asked;
                 Stage::Sending { quiet: if self.wants_more { 0 } else { quiet + 1 }, is_new: is_tried }
             }
@@ -220,10 +222,6 @@ impl Turn {
     /// Whether devices may be sending what a turn has asked for.
     pub fn is_under_way(&self) -> bool {
         matches!(self.stage, Stage::Sending { .. } | Stage::Stopped { commits: 0 })
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        matches!(self.stage, Stage::Stopped { .. })
     }
 
     /// What each commit takes even without time to spare. It makes up for what bad links lose.

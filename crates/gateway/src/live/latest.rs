@@ -51,6 +51,16 @@ pub struct Latest {
     time_ms: u32,
 }
 
+/// A seat's reading. Without one, the age is the highest and the demand 0.
+pub struct Read {
+    pub age_ms: i32,
+    pub power_w: i32,
+    /// What it would draw if left alone, by the reading and the report.
+    pub demand_w: i32,
+    /// It holds a command, and has no current report.
+    pub is_unsure: bool,
+}
+
 #[inline(always)]
 fn packed(values: &Values, edition: u8) -> u32 {
     let power = values.power_w.cast_unsigned() << POWER_SHIFT;
@@ -135,6 +145,21 @@ impl Latest {
             baseline_w: seat.has_report().then(|| seat.baseline_w().into()),
             is_current: seat.is_current(),
         })
+    }
+
+    /// What the join needs of [`Self::reading`], without branches.
+    #[inline(always)]
+    pub fn read(&self, now_ms: u32, most_w: u32) -> Read {
+        let (seat, age_ms) = (self.believed(most_w), self.age_ms(now_ms));
+        let counts = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < FORGOTTEN_MS);
+        let demand_w =
+            if seat.holds_command() & (seat.unit_w() != 0) { seat.baseline_w() } else { seat.power_w() };
+        Read {
+            age_ms: if counts { age_ms } else { i32::MAX },
+            power_w: seat.power_w(),
+            demand_w: only_if(counts, demand_w),
+            is_unsure: seat.holds_command() & !seat.is_current(),
+        }
     }
 
     #[inline(always)]
@@ -401,12 +426,12 @@ impl Heard {
 }
 
 #[inline(always)]
-fn only_if(condition: bool, value: i32) -> i32 {
+pub fn only_if(condition: bool, value: i32) -> i32 {
     value & -i32::from(condition)
 }
 
 #[inline(always)]
-fn add(sum: &mut i32, condition: bool, value: i32) {
+pub fn add(sum: &mut i32, condition: bool, value: i32) {
     *sum = sum.wrapping_add(only_if(condition, value));
 }
 

@@ -13,6 +13,7 @@ mod register;
 mod sum;
 #[cfg(test)]
 mod tests;
+mod unusual;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -6,15 +6,21 @@
 use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w};
+use nordlicht_core::loads::join::{
+    FADING_MS, FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w,
+};
 use nordlicht_core::message::control::Load;
+use nordlicht_store::seats_of;
 use nordlicht_wire::SeatId;
 
 use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
 use super::register::Register;
+use super::unusual::{MOST_RATING_W, Unusual};
 
 /// So many kinds are tested at once.
 const BLOCK: usize = u64::BITS as usize;
+/// From so many wanted seats in a chunk on, they are placed together.
+const MANY: u32 = 64;
 
 /// A feeder's seats at one time. `latest` and the register have equally many.
 #[derive(Clone, Copy)]
@@ -52,24 +58,48 @@ impl Seats<'_> {
         let mut load = Load { time: self.time, joined: self.register.sums(), ..Load::default() };
         let (now_ms, mut kinds, mut ages_ms, mut unheard) =
             (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
+        // The seats of a chunk that are placed together, and their places in it.
+        let mut unusual: Option<Box<(Unusual, Vec<usize>)>> = None;
         let chunks = latest.chunks(SUMMED_AT_ONCE).zip(wanted.chunks(SUMMED_AT_ONCE));
         for (first, (latest, wanted)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
             let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
             // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
             let mut sifted: Option<Vec<Latest>> = None;
-            for (block, (kinds, wanted)) in kinds.chunks(BLOCK).zip(wanted.chunks(BLOCK)).enumerate() {
-                let bits = wanted_among(kinds, wanted);
-                let places = || nordlicht_store::seats_of(block, bits).map(|place| place as usize);
-                places().for_each(|place| self.register.preload(seat_at(first + place)));
-                for place in places() {
-                    let seat = seat_at(first + place);
-                    if self.place(seat, &mut load.joined) == Some(false) {
-                        unheard += 1;
-                        if latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS) {
-                            sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
-                        }
+            let mut sift =
+                |place: usize| sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
+            let mut all_bits = [0; SUMMED_AT_ONCE / BLOCK];
+            for (bits, (kinds, wanted)) in
+                all_bits.iter_mut().zip(kinds.chunks(BLOCK).zip(wanted.chunks(BLOCK)))
+            {
+                *bits = wanted_among(kinds, wanted);
+            }
+            let are_many = all_bits.iter().map(|it| it.count_ones()).sum::<u32>() >= MANY
+                && self.most_w <= MOST_RATING_W;
+            let mut together = are_many.then(|| unusual.get_or_insert_default());
+            let wanted = || all_bits.into_iter().enumerate().flat_map(|(block, bits)| seats_of(block, bits));
+            if !are_many {
+                wanted().for_each(|place| self.register.preload(seat_at(first + place as usize)));
+            }
+            for place in wanted() {
+                let (place, seat) = (place as usize, seat_at(first + place as usize));
+                if let Some((unusual, places)) =
+                    together.as_deref_mut().filter(|_| self.is_plain(seat)).map(|it| &mut **it)
+                {
+                    unusual.push(latest[place], self.register.hello(seat));
+                    places.push(place);
+                } else if self.place(seat, &mut load.joined) == Some(false) {
+                    unheard += 1;
+                    if latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS) {
+                        sift(place);
                     }
                 }
+            }
+            if let Some((unusual, places)) = together.map(|it| &mut **it) {
+                unheard += unusual.place(now_ms, self.most_w, &mut load.joined, &mut kinds);
+                if kinds[..places.len()].contains(&1) {
+                    places.iter().zip(kinds).filter(|(_, it)| *it == 1).for_each(|(place, _)| sift(*place));
+                }
+                places.clear();
             }
             if let Some(sifted) = sifted {
                 heard = heard_among(&sifted, now_ms, self.most_w, &mut kinds);
@@ -109,19 +139,33 @@ impl Seats<'_> {
     fn words(&self, seat: SeatId) -> (Option<Reading>, Option<Hello>) {
         let (reading, hello) =
             (self.latest[seat as usize].reading(self.time, self.most_w), self.register.hello(seat));
-        let next = if self.taken.len() == 1 { 0 } else { self.taken.partition_point(|it| it.end <= seat) };
-        if self.taken.get(next).is_some_and(|it| it.contains(&seat)) {
+        if self.is_taken(seat) {
             return (reading, hello);
         }
         (reading.filter(|it| it.age_ms < HEARD_MS), hello.map(|it| Hello { baseline_w: 0, ..it }))
     }
 
+    #[inline(always)]
+    fn is_taken(&self, seat: SeatId) -> bool {
+        let next = if self.taken.len() == 1 { 0 } else { self.taken.partition_point(|it| it.end <= seat) };
+        self.taken.get(next).is_some_and(|it| it.contains(&seat))
+    }
+
+    /// Whether [`Unusual`] can place it.
+    #[inline(always)]
+    fn is_plain(&self, seat: SeatId) -> bool {
+        self.latest[seat as usize].power_w().unsigned_abs() <= self.most_w
+            && self.register.oversized_w(seat) == 0
+            && self.is_taken(seat)
+    }
+
     /// For how long time alone leaves a seat in the part that it is in, if that is [`Joined::gone`] or none. Otherwise 0.
     pub fn steady_ms(&self, seat: SeatId) -> u64 {
         let read_ms = self.latest[seat as usize].read_ms_ago(self.time).filter(|it| *it < FORGOTTEN_MS);
-        if read_ms.is_some_and(|it| it < QUIET_MS)
-            || self.register.hello(seat).is_some_and(|it| it.age_ms < QUIET_MS)
-        {
+        let hello = self.register.hello(seat);
+        // A seat without a ticket is gone once it is not heard.
+        let settled_ms = if hello.is_some_and(|it| it.has_ticket) { QUIET_MS } else { FADING_MS };
+        if read_ms.is_some_and(|it| it < settled_ms) || hello.is_some_and(|it| it.age_ms < settled_ms) {
             return 0;
         }
         read_ms.map_or(u64::MAX, |age_ms| (FORGOTTEN_MS - age_ms) as u64)
