@@ -29,7 +29,7 @@ const LOUD_FROM_ONE_IN: u64 = 4;
 const READS_FOR_A_LOUD_ONE: usize = 8;
 /// After this long the first socket becomes the last, so that none is starved for good. A shorter turn costs goodput, since
 /// devices that have just fallen silent are dear to sum.
-const TURN: Duration = Duration::from_secs(1);
+const TURN: Duration = Duration::from_secs(2);
 /// A reading that has waited so long in a socket is about to be shed as old.
 const LOST_AFTER: Duration = Duration::from_millis(900);
 /// One that has waited for less than this can still be acked on time.

@@ -12,6 +12,7 @@ use nordlicht_core::Mono;
 const BEATS: usize = 8;
 /// For so long after a rest, work that could wait is done at once. Live readings may wait that long for such work.
 const LATELY: Duration = Duration::from_millis(50);
+const KEEPS_UP_WITHIN: Duration = Duration::from_millis(200);
 const SWAMPED_AFTER: Duration = Duration::from_millis(500);
 /// Dropping what has waited empties the sockets, so a flood is over only once nothing has been lost for so long.
 const FLOOD_LASTS: Duration = Duration::from_millis(500);
@@ -83,6 +84,11 @@ impl Workload {
     /// Whether the thread has just been out of urgent work.
     pub fn has_caught_up(&self) -> bool {
         self.account.at.since(self.account.caught_up_at) < LATELY
+    }
+
+    /// Whether the thread has been behind for so short a time that no live reading is near being late.
+    pub fn keeps_up(&self) -> bool {
+        self.account.at.since(self.account.caught_up_at) < KEEPS_UP_WITHIN
     }
 
     /// Whether it can't even read all that arrives.

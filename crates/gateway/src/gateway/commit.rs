@@ -18,7 +18,7 @@ impl Gateway {
         self.rhythm.commits += 1;
         self.feeders.preload_commits(feeders.iter().copied(), time.window());
         let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
-        let is_at_ease = !self.workload.has_caused_gaps();
+        let (is_at_ease, has_slack) = (!self.workload.has_caused_gaps(), self.has_slack());
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, (self.ack_queue.take_spare(), None))));
@@ -31,7 +31,7 @@ impl Gateway {
                 if !is_at_ease {
                     owned.intake.pace.forgive();
                 }
-                let has_next = is_at_ease && !self.lane.is_at_work && !is_news && is_mine(owned.feeder);
+                let has_next = is_at_ease && has_slack && !is_news && is_mine(owned.feeder);
                 let closing = Closing { number, time, floor, credit, has_next };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique, std::mem::take(spare));
                 let copy = replication.standing(owned.placement.copy);

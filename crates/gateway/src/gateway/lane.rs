@@ -29,6 +29,7 @@ const MOST_READINGS: usize = 4_000_000;
 const PUNCTUAL_WINDOWS: u64 = 2;
 /// A feeder that has sent no old reading yet is taken to lack only readings of the last so many windows.
 const RECENT_WINDOWS: u64 = 25;
+const MOST_LOAD_WITH_SLACK: f32 = 0.8;
 /// The pages of repairs that may be in flight while the thread keeps up.
 const SPARE_PAGES: usize = 16;
 
@@ -69,8 +70,8 @@ pub struct Lane {
     /// As in [`Limits`].
     is_full: bool,
     step: usize,
-    /// It expects more than a reading for each seat. Commits then vary in how long they take, so no ack may wait for the next.
-    pub is_at_work: bool,
+    /// It expects more than a reading for each seat.
+    is_at_work: bool,
 }
 
 /// The seats whose live readings come on time.
@@ -92,6 +93,11 @@ impl Gateway {
     pub fn use_spare_time(&mut self, now: Mono, out: &mut Outbox) -> bool {
         self.fetch(now, SPARE_PAGES, out);
         self.member.time(now).is_some_and(|time| self.step_lane(time))
+    }
+
+    /// Whether an ack may wait for the next commit. That has to come on time, which it may not if the thread lacks slack.
+    pub(super) fn has_slack(&self) -> bool {
+        !self.lane.is_at_work && self.workload.load() < MOST_LOAD_WITH_SLACK
     }
 
     pub(super) fn lane_limits(&self, time: ClusterTime) -> Limits {
@@ -157,8 +163,14 @@ impl Gateway {
     pub(super) fn has_old_to_take(&mut self, feeder: FeederId, time: ClusterTime) -> bool {
         let old = self.feeders.taking(feeder).map(|it| &it.intake.old);
         old.is_some_and(|it| it.queued() > it.turn.ration())
-            && self.workload.has_rested()
+            && self.has_time_for_old()
             && self.takes_readings(time)
+    }
+
+    /// To stop a turn costs its feeder a second. So a commit takes all its old readings unless others' are waiting already,
+    /// or live readings would be late.
+    fn has_time_for_old(&self) -> bool {
+        self.workload.has_rested() || self.lane.left_over.feeders.is_empty() && self.workload.keeps_up()
     }
 
     pub(super) fn take_for_commit(&mut self, feeder: FeederId, time: ClusterTime) -> bool {
@@ -172,6 +184,7 @@ impl Gateway {
         if old.is_some_and(|it| (1..=it.turn.ration()).contains(&it.queued())) && self.takes_readings(time) {
             self.take_old(feeder, time);
         }
+        let has_time = self.has_time_for_old();
         let Feeder { role, ledger, .. } = self.feeders.of(feeder);
         let Some(intake) = role.taking_mut().map(|it| &mut it.intake) else { return };
         self.counters.seats_committed += intake.seats() as u64;
@@ -182,7 +195,7 @@ impl Gateway {
             queued: intake.old.queued(),
             holds_acks: self.backlogs.holds(feeder),
             has_paused: intake.has_paused(time.window()),
-            has_rested: self.workload.has_rested(),
+            has_time,
         };
         let old = &mut intake.old;
         old.repeats.on_commit(old.turn.usual());

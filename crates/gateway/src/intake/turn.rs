@@ -52,8 +52,8 @@ pub struct Found {
     pub holds_acks: bool,
     /// The gateway has stood still, so any device may now be behind.
     pub has_paused: bool,
-    /// The thread has just had time to spare.
-    pub has_rested: bool,
+    /// The thread has time for old readings.
+    pub has_time: bool,
 }
 
 #[derive(Default)]
@@ -67,8 +67,9 @@ pub struct Turn {
     /// The most seats that have lately been punctual, and whether far fewer were at the present credit.
     most_punctual: usize,
     is_strained: bool,
-    /// The old readings since the last commit.
+    /// The old readings since the last commit, and those of them whose devices seem to have more.
     arrived: usize,
+    in_full_batches: usize,
     /// Some device seems to have more than it has sent.
     wants_more: bool,
     /// The oldest window that has come since the last commit with a credit.
@@ -89,7 +90,7 @@ impl Turn {
     #[inline]
     pub fn on_arrived(&mut self, readings: usize, oldest: Window) {
         (self.arrived, self.coming) = (self.arrived + readings, self.coming.saturating_sub(readings));
-        self.wants_more |= readings >= FULL_BATCH;
+        self.in_full_batches += if readings >= FULL_BATCH { readings } else { 0 };
         self.oldest = Some(self.oldest.map_or(oldest, |it| it.min(oldest)));
     }
 
@@ -99,17 +100,18 @@ impl Turn {
 
     /// Moves on by one of the feeder's regular commits. True if it has begun to wait for [`Self::grant`].
     pub fn on_commit(&mut self, found: Found) -> bool {
-        let Found { seats, live, punctual, queued, holds_acks, has_paused, has_rested } = found;
+        let Found { seats, live, punctual, queued, holds_acks, has_paused, has_time } = found;
         let (before, arrived) = (self.stage, std::mem::take(&mut self.arrived));
+        let in_full_batches = std::mem::take(&mut self.in_full_batches);
         // Devices that come back bring a backlog. They should not have to show it first, a few at a time.
         let have_returned = has_paused || live > 2 * self.live + seats / 2;
         (self.seats, self.live) = (seats, live);
         self.coming = self.coming.min(std::mem::take(&mut self.asked));
-        self.wants_more |= have_returned || arrived > self.room() / 4;
+        self.wants_more |= have_returned || in_full_batches > 0 || arrived > self.room() / 4;
         self.watch_link(punctual);
         let next = if self.wants_more { Stage::Waiting } else { Stage::Calm };
         // A busy thread's acks may be late. Their readings are then still to come, and another credit would double them.
-        let is_unanswered = !has_rested && self.coming > self.room();
+        let is_unanswered = !has_time && self.coming > self.room();
         self.stage = match before {
             Stage::Calm | Stage::Sending { .. }
                 if queued > 0 || holds_acks && arrived > 0 || is_unanswered =>
@@ -123,11 +125,7 @@ impl Turn {
                 if is_tried {
                     self.adjust_credit();
                 }
-                self.asked = if have_returned {
-                    self.room() * usize::from(FIRST_CREDIT)
-                } else {
-                    arrived * self.turn_credit() / credit
-                };
+                self.asked = in_full_batches * self.turn_credit() / credit;
                 self.coming += self.asked;
                 Stage::Sending { quiet: if self.wants_more { 0 } else { quiet + 1 }, is_new: is_tried }
             }
@@ -268,7 +266,7 @@ mod tests {
         queued: 0,
         holds_acks: false,
         has_paused: false,
-        has_rested: true,
+        has_time: true,
     };
 
     fn calm() -> Turn {
@@ -320,7 +318,7 @@ mod tests {
 
     #[test]
     fn a_busy_gateway_counts_on_a_turn_whose_acks_are_late_and_asks_for_no_more() {
-        let (turn, busy) = (&mut calm(), Found { has_rested: false, ..CLEAR });
+        let (turn, busy) = (&mut calm(), Found { has_time: false, ..CLEAR });
         assert_eq!([SEATS, 0].map(|seats| commit(turn, seats, busy)), [8, 0]);
         assert_eq!(turn.expected(), FULL_BATCH * SEATS);
         assert_eq!((commit(turn, 0, busy), turn.expected()), (2, 0));
