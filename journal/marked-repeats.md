@@ -33,6 +33,14 @@ A later run, at 72% and with [a design that was reverted](ordered-sockets.md), h
 The mark needs no clock and no change of the protocol, and routers that know RFC 8622 drop the same datagrams first. Its price is that direct devices and networks that clear the mark get only the gateway's own shedding.
 A first frame as the mark would have survived any network, but old gateways count it as malformed, and the kernel would merge across it.
 
+## Unmarked floods
+
+Each unmarked replay went the way of a duplicate: a look at the ledger and its seat, and after any rest a decryption and an ack. At 71% load, 37 to 61% of the worst second's live readings were on time.
+A feeder that sends over twice as many such frames as live readings now has them shed by their header. The ledger is asked only with time to spare, so a lost reading's single retry may wait for the flood's end. Batches don't.
+
+That alone gave 46 and 47%, on a crowded machine. Its profile had the kernel's copy at 10% of the core, the sieve at 8%, and the shedding at 3%. So old frames are now left out before the sieve.
+The copy remains, and takes about half of the spare time. A direct device's replay costs a whole datagram, and nothing here helps with that.
+
 ## What a concentrator calls a repeat
 
 At first, any reading that was no newer than its link's newest. A second reader saw that this also marks the retry of a reading that the home's link had lost, which is the one retry that matters.

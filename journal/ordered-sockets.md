@@ -16,7 +16,7 @@ Figures are million readings a second, of 20 million offered.
 
 | Design | Capacity | Acked | Within 1 s | p99, s |
 |---|---|---|---|---|
-| 8 sockets in order. **Kept,** but turning every 2 s, and not every 10 as here | 3.6 | 3.2 | 2.0 | 10.2 |
+| 8 sockets in order. It was kept at first, but turning every 2 s, and not every 10 as here | 3.6 | 3.2 | 2.0 | 10.2 |
 | 32 sockets, every 4 s. A swamped gateway drops what has waited for 100 ms, and thin commits no longer wait | 4.0 | 4.0 | 2.7 | 1.8 |
 | Also, it finishes commits and acks before it reads more | 3.1 | 3.1 | 2.8 | 1.2 |
 | The same, dropping after 200 ms. The generator was late | 3.3 | 2.8 | 2.5 | 1.3 |
@@ -24,7 +24,7 @@ Figures are million readings a second, of 20 million offered.
 | The same, with an order that never turns | 3.7 | 3.7 | 3.6 | 1.1 |
 | The third row again, on a busier machine, with the capacity measured a minute earlier | 3.3 | 2.5 | 2.2 | 1.5 |
 
-**The aim of 90% is missed.** The kept design had 22% in its one run, on 0.4 of a core and before the backlog's lane, and 88 of about 480 feeders had no ack on time. The third row's design had 91 and 66%.
+**The aim of 90% was missed.** The first design had 22% in its one run, on 0.4 of a core and before the backlog's lane, and 88 of about 480 feeders had no ack on time. The third row's design had 91 and 66%.
 
 **That design collapsed the worst day, and was reverted.** With 4 million devices on a Zen 3, whose gateways were short of cores, it left 66 million readings unacked and never drained, where the builds before and after left none. That was one run, and its cause was not traced.
 A gateway that merely lacks a core looks swamped, and probably turned readings that it could have acked late into a backlog. The code is in "Have a swamped gateway drop what has waited and finish what it has taken, with 32 sockets".
@@ -39,6 +39,25 @@ A narrower form, "Order the sockets and drop what has waited only once they have
 - **Swamped is too early.** With all this after 0.5 s of queueing, the simulation's live readings stayed late for 12.6 s after a pause, since a gateway that would have caught up starved its sockets instead.
   The narrower form began only once the sockets also overflowed, and read them in turn until then.
 
+## The second try
+
+The revert was a mistake: the only worst day that has passed had the narrower form, and the 8 sockets acked 6 to 9% of the capacity on time in three runs. So the narrower form is back, with three changes.
+
+- **A loss need not be an overflow.** The buffers hold over a second of readings, and older ones are shed as late. So a mild overload may never overflow, and has every reading late. A datagram that has waited for 900 ms now counts as a loss too.
+- **A flood lasts until nothing has been lost for 0.5 s.** Dropping empties the sockets, which had ended it at once.
+- **It drops after 200 ms,** since one beat can take 100.
+
+Until it loses readings, a gateway reads in turn. Late acks for all devices cost less than none for some, which then join, greet and retry. That is my reading of the one collapse, and it was not traced.
+
+These are single runs with a turn of 1 s, on a Zen 4 whose host withheld about a tenth of the core. The order alone doesn't reach the aim:
+
+| Offered, million a second | 2.9 | 3.3 | 3.9 | 19.3 | 17.5, in a second run |
+|---|---|---|---|---|---|
+| Acked | 2.9 | 2.9 | 2.1 | 2.3 | 2.3 |
+| Within 1 s | 2.8 | 2.5 | 2.0 | 1.2 | 1.5 |
+
+No feeder was starved in a whole round, and the largest server took 0.86 GB. The profile led to [placing unheard seats together](unheard-seats.md).
+
 ## The simulation with 32 sockets
 
 "Give the simulated gateway the driver's sockets and their order" was reverted. A simulated gateway has ten sources, so one feeder's turn is a tenth of its traffic and has a tenth of its buffer. One seed each:
@@ -51,8 +70,3 @@ A narrower form, "Order the sockets and drop what has waited only once they have
 
 The second row fails without any of this design, probably for the model's coarseness. **The third is a warning that was not followed up:** with devices that retry, strict order may prolong a flood's aftermath.
 The simulation keeps its one queue, and so does not test the order.
-
-## What stands in the way
-
-The join of readings and hellos visits every seat that is neither heard nor long silent. Real devices that lack acks greet every 4 s, so they never count as long silent, and seven of them for each served device would take more time than that one.
-`nordlicht load` sends no hellos, and doesn't show this. The cure is a load that is updated seat by seat, as words arrive and grow old.

@@ -11,7 +11,7 @@ An idle gateway took a feeder's backlog at 3 to 8 times real time. On separate m
 
 | Seen | Cause | Now |
 |---|---|---|
-| 1 to 4% of the live readings were late all through a drain | [Acks that wait](rarer-acks.md) leave 110 ms for a commit. They once waited only while the budget afforded everything, and that rule went with the budget | No ack waits while the lane is at work, or the load is over 0.8 |
+| 1 to 4% of the live readings were late all through a drain | [Acks that wait](rarer-acks.md) leave 110 ms for a commit. They once waited only while the budget afforded everything, and that rule went with the budget | No ack waits while the lane is at work, or the load is over 0.95 |
 | 4.2 million readings were queued, or 3 s of work, and 17% of the live ones were then late | A busy gateway's acks leave late. A turn whose readings had not come yet was taken for an empty one, so it counted for nothing, and its credit doubled | What two commits have asked for counts until it comes. A busy gateway stops a turn that is unanswered |
 | The last round of a backlog took seconds, with the thread half idle | A feeder with two readings left for each seat was given the room of a full turn | The ledger tells what a feeder lacks. A turn that the calm credit would cover waits for nobody |
 | A lost batch took 1.6 s to be sent again | The turn had ended, and the device saved up for it at a credit of 2 | A turn outlasts its last batch by four commits |

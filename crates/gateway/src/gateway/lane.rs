@@ -29,7 +29,8 @@ const MOST_READINGS: usize = 4_000_000;
 const PUNCTUAL_WINDOWS: u64 = 2;
 /// A feeder that has sent no old reading yet is taken to lack only readings of the last so many windows.
 const RECENT_WINDOWS: u64 = 25;
-const MOST_LOAD_WITH_SLACK: f32 = 0.8;
+/// Beyond this share of urgent work, a thread has no time to make up for a commit that is slow.
+const MOST_LOAD_WITH_SLACK: f32 = 0.95;
 /// The pages of repairs that may be in flight while the thread keeps up.
 const SPARE_PAGES: usize = 16;
 
