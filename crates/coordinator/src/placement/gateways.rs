@@ -145,7 +145,8 @@ impl<'a> Holders<'a> {
                 [owner, back]
             } else if home[0] == copy
                 && it.two_copies
-                && !it.is_copy_unproven
+                // As with any relief, a moment of `stale` marks is better than readings that the owner drops.
+                && (!it.is_copy_unproven || self.condition(owner).pace == Pace::Saturated)
                 && it.shunned != Some(back)
                 && self.fits([owner, back], cost, &round)
             {
