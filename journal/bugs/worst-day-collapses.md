@@ -89,3 +89,6 @@ A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and r
 
 **With [a lane for backlogs](../backlog-lane.md)** in place of the budget, that pause drained in 15 and 21 s, in two void runs. Two of the known test's four rows meet their targets now.
 The loss of one gateway of four misses by up to 0.7 s, and the rolling restart at 70% by about 3 s. That row's live readings are on time after 2.2 to 4.0 s, depending on small changes, and its bound is 4 s.
+
+**With [turns that follow the link](../turns-that-follow-the-link.md)** that row was at 3.6 to 4.8 s in five builds, so it was traced. Its heirs own up to 15 feeders where 14 fill them, and drop readings until those go home.
+That waited 1.5 s after the returned gateway's copies had agreed, so that aggregators would mark nothing `stale`. A saturated heir's feeders now go home at once, as they do in any other relief.
