@@ -17,11 +17,12 @@ from pathlib import Path
 
 from harness import Fleet
 
-from . import known
+from . import known, stalls
 from .case import CASES, ROOT, Case, NoVerdict, Stage
 
 LIMIT_S, LONG_LIMIT_S = 600, 1200
 RESULT = "outcome.json"
+EXIT_VOID = 3
 STARVED_S = 0.25
 """Devices that are held up for longer than a window make faults of their own."""
 REPORTS: dict[Case, str] = {}
@@ -61,20 +62,19 @@ def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
         return Outcome.RIGHT if worst is None else Outcome.NOT_SHOWN, ""
     if worst is not None and wrong.size <= worst:
         return Outcome.KNOWN, f"{wrong.evidence} (size {wrong.size:.3g} of at most {worst:g})"
-    if case.needs_its_turns and Fleet.longest_stall_s > STARVED_S:
+    if case.is_timed and Fleet.longest_stall_s > STARVED_S:
         return Outcome.VOID, f"{wrong.evidence}; but the devices were held up for {Fleet.longest_stall_s:.2f} s"
     if worst is None:
         return Outcome.WRONG, wrong.evidence
     return Outcome.WORSE, f"{wrong.evidence} (size {wrong.size:.3g}, where {worst:g} is known)"
 
 
-def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
+def play_apart(binary: Path, options: list[str], case: Case) -> Outcome:
     """With a network of its own, so every port is free, and process ids of its own, so nothing outlives it."""
     apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     apart += ["--map-root-user"] * (os.getuid() != 0) + ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
     began, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"case-{case.name}-"))
-    command = [*apart, sys.executable, "-B", "-m", "cases", str(binary), case.name, "--here", str(folder)]
-    command += ["--control"] * control
+    command = [*apart, sys.executable, "-B", "-m", "cases", str(binary), case.name, "--here", str(folder), *options]
     limit_s, log, result = LONG_LIMIT_S if case.is_long else LIMIT_S, folder / "case.log", folder / RESULT
     try:
         with log.open("w") as out:
@@ -93,28 +93,32 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
     return outcome
 
 
-def play_all(binary: Path, control: bool, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
+def play_all(binary: Path, options: list[str], cases: list[Case], jobs: int) -> dict[Case, Outcome]:
     """A case whose set-up has failed beside the others gets one more try, alone. Nothing else is replayed."""
     together = sorted((case for case in cases if not case.cores), key=lambda case: not case.is_long)
     outcomes: dict[Case, Outcome] = {}
     for is_heavy, at_once in (False, jobs), (True, max(jobs // 2, 1)):
         some = [case for case in together if case.is_heavy == is_heavy]
         with ThreadPoolExecutor(at_once) as pool:
-            outcomes |= zip(some, pool.map(partial(play_apart, binary, control), some), strict=True)
+            outcomes |= zip(some, pool.map(partial(play_apart, binary, options), some), strict=True)
     again = [case for case in together if outcomes[case] == Outcome.NO_VERDICT]
-    return outcomes | {case: play_apart(binary, control, case) for case in again + [it for it in cases if it.cores]}
+    return outcomes | {case: play_apart(binary, options, case) for case in again + [it for it in cases if it.cores]}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="run", description=__doc__)
     parser.add_argument("binary", type=lambda text: Path(text).resolve(strict=True))
-    parser.add_argument("names", nargs="*", help="issues or cases; by default all that judge no speed")
+    parser.add_argument("names", nargs="*", help="issues or cases; by default those that gate CI")
+    parser.add_argument("--timed", action="store_true", help="play the cases that rest on real time in their place")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=cores, help="by default one for each core")
     parser.add_argument("--control", action="store_true", help="leave the trigger out; the case must then be right")
+    parser.add_argument("--stall", action="store_true", help="hold each case up now and then, as a busy host does")
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_intermixed_args()
     if args.here:
+        if args.stall:
+            stalls.go_on_in_a_stalled_child()
         outcome, text = play_here(
             next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here, args.control)
         )
@@ -124,12 +128,14 @@ def main() -> int:
     if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
-    played = play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs)
-    problems = [] if named else known.disagreements()
-    problems += [f"failed: {REPORTS[case]}" for case, outcome in played.items() if outcome.fails]
+    chosen = named or [case for case in CASES if not case.cores and case.is_timed == args.timed]
+    played = play_all(args.binary, ["--control"] * args.control + ["--stall"] * args.stall, chosen, args.jobs)
+    disagreements = [] if named else known.disagreements()
+    problems = disagreements + [f"failed: {REPORTS[case]}" for case, outcome in played.items() if outcome.fails]
     counts = Counter(played.values())
     print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in counts.items()), sep="\n")
-    return int(bool(problems))
+    failures = {outcome for outcome in counts if outcome.fails}
+    return 1 if disagreements or failures - {Outcome.VOID} else EXIT_VOID if failures else 0
 
 
 if __name__ == "__main__":

@@ -104,8 +104,8 @@ class Case:
     issue: str
     name: str
     play: Play
-    needs_its_turns: bool = False
-    """Its verdict rests on how long something lasted, so it says nothing if the machine held the devices up."""
+    is_timed: bool = False
+    """Its verdict rests on real time, so a stall of the machine can change it. `audit/run` plays it, and CI doesn't."""
     cores: int | None = None
     """It judges speed on so many idle cores, or needs an older release. It runs alone, and only if asked for."""
     is_long: bool = False
@@ -117,19 +117,23 @@ class Case:
 CASES: list[Case] = []
 
 
-def case(play: Play, needs_its_turns: bool = False, cores: int | None = None, is_long: bool = False) -> Play:
+def case(play: Play, is_timed: bool = False, cores: int | None = None, is_long: bool = False) -> Play:
     """Registers a function that has the name of its issue."""
     name = play.__name__.replace("_", "-")
-    CASES.append(Case(name, name, play, needs_its_turns, cores, is_long))
+    CASES.append(Case(name, name, play, is_timed, cores, is_long))
     return play
 
 
 def timed_case(play: Play) -> Play:
-    return case(play, needs_its_turns=True)
+    return case(play, is_timed=True)
 
 
 def long_case(play: Play) -> Play:
     return case(play, is_long=True)
+
+
+def long_timed_case(play: Play) -> Play:
+    return case(play, is_timed=True, is_long=True)
 
 
 def case_by_name(cores: int) -> Callable[[Play], Play]:

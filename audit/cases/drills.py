@@ -20,7 +20,7 @@ Sign = Callable[[Json, Path], Wrong | None]
 
 
 def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Case:
-    """With `cores`, it runs alone on so many."""
+    """With `cores`, it runs alone on so many. A drill's faults come by the clock, and its judge measures times."""
 
     def play(stage: Stage) -> Wrong | None:
         if cores:
@@ -38,7 +38,7 @@ def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Ca
             return Wrong(f"the drill is not safe: {report['violations']}", math.inf)
         return sign(report, out)
 
-    return Case(issue, Path(scenario).stem, play, cores=cores, is_heavy=sign is reverted)
+    return Case(issue, Path(scenario).stem, play, is_timed=not cores, cores=cores, is_heavy=sign is reverted)
 
 
 def breaks(promise: str) -> Sign:

@@ -229,7 +229,7 @@ class ModbusInverter(Appliance):
         return self.polled[1]
 
 
-@case
+@timed_case
 def slow_devices_throttled(stage: Stage) -> Wrong | None:
     """40 slow batteries of 3 kW can't pass 75% of their feeder's 160 kW. The frequency steps to 49.75 Hz.
 

@@ -74,6 +74,6 @@ def main() -> int:
     for part in (part for part in chosen.values() if part.name not in latest):
         hindrance = f"it needs {part.cores} cores" if part.cores > len(cores) else "no time was left"
         runs.append(Result(part.name, Outcome.NOT_PLAYED, part.lacks or refusals.get(part.name, hindrance)))
-    print("", table(runs), "", f"Each run's output, and the files of those that failed, are in {out}", sep="\n")
+    print("", table(runs), "", f"Each run's output, and the files of those not passed, are in {out}", sep="\n")
     outcomes = {latest.get(name, Outcome.NOT_PLAYED) for name in chosen}
     return 1 if Outcome.FAILED in outcomes else 0 if outcomes == {Outcome.PASSED} else 3

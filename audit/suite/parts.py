@@ -13,6 +13,7 @@ from outsider.plans import PLANS
 
 AUDIT, WITH_ARCHIVE = ROOT / "audit", ROOT / ".ci/with-archive"
 SEEDS = range(9101, 9107)
+TIMED_PARTS, TIMED_CORES, TIMED_CASE_MINUTES = 4, 4, 1
 
 
 class Outcome(Enum):
@@ -33,7 +34,8 @@ def by_exit_code(code: int, _output: str) -> Outcome:
 
 
 def of_drill(code: int, output: str) -> Outcome:
-    return Outcome.VOID if "did not become steady: the simulator is" in output else by_exit_code(code, output)
+    """Only a drill that was played to its end and judged can be void."""
+    return Outcome.FAILED if "the drill failed:" in output else by_exit_code(code, output)
 
 
 def of_plan(code: int, output: str) -> Outcome:
@@ -44,7 +46,7 @@ def of_plan(code: int, output: str) -> Outcome:
 def of_case(code: int, output: str) -> Outcome:
     if "names no binary" in output:
         return Outcome.NOT_PLAYED
-    return Outcome.VOID if output.endswith("Cases: 1 VOID\n") else by_exit_code(code, output)
+    return by_exit_code(code, output)
 
 
 def beginning_with(demanded: str) -> Verdict:
@@ -101,7 +103,7 @@ def drills(binary: Path) -> Iterator[Part]:
         yield from (drill(binary, f"{group}/{file.stem}", file) for file in sorted((ROOT / folder).glob("*.toml")))
     for seed in SEEDS:
         line = f'"$0" scenario --seed {seed} > drawn.toml && "$0" drill drawn.toml --out drill'
-        yield Part(f"random/{seed}", 4, 1, [Step(["sh", "-c", line, binary], of_drill), *audits()])
+        yield Part(f"random/{seed}", 2, 1, [Step(["sh", "-c", line, binary], of_drill), *audits()])
 
 
 def plans(binary: Path) -> Iterator[Part]:
@@ -119,12 +121,22 @@ def upgrades(binary: Path, old: Path | None, old_firmware: Path | None) -> Itera
     yield Part("release/roll", 8, 7, [Step(python(AUDIT / "roll", str(old), binary, "roll"))], lacks)
 
 
+def timed_cases(binary: Path) -> Iterator[Part]:
+    """Dealt out to a few parts, each of which plays its cases side by side."""
+    timed = sorted((case for case in CASES if case.is_timed), key=lambda case: (case.is_heavy, case.is_long, case.name))
+    for number in range(TIMED_PARTS):
+        names = [case.name for case in timed[number::TIMED_PARTS]]
+        step = Step([AUDIT / "cases/run", binary, *names])
+        yield Part(f"timed/{number + 1}", TIMED_CORES, len(names) * TIMED_CASE_MINUTES / TIMED_CORES, [step])
+
+
 def all_parts(binary: Path, old: Path | None, old_firmware: Path | None) -> list[Part]:
     deployed = python("-m", "deployed", binary, "cluster")
     return [
         *plans(binary),
         *drills(binary),
         *upgrades(binary, old, old_firmware),
+        *timed_cases(binary),
         *(
             Part(f"case/{case.name}", case.cores, 2, [Step([AUDIT / "cases/run", binary, case.name], of_case)])
             for case in CASES

@@ -18,8 +18,8 @@ from .results import Result
 HUNG = 4
 """A step is ended after so many times its part's minutes, and five more."""
 FINDING = re.compile(
-    r"(?m)^ *(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|untried on-time|the drill failed:"
-    r"|NORDLICHT_0_[0-9]) .*"
+    r"(?m)^ *(?:BROKEN|MISSED|BLIND|FAILED|WRONG|WORSE|NO VERDICT|TIMED OUT|VOID|FIXED|untried on-time"
+    r"|the drill failed:|NORDLICHT_0_[0-9]) .*"
 )
 
 
@@ -54,14 +54,14 @@ def run(step: Step, cores: list[int], folder: Path, log: Path, limit_s: float) -
             process.wait()
             print(f"\nIt was ended after {limit_s:.0f} s", file=out)
     outcome = step.verdict(process.returncode, output := log.read_text(errors="replace"))
-    if outcome != Outcome.FAILED or not os.listdir(temporary):
+    if outcome == Outcome.PASSED or not os.listdir(temporary):
         shutil.rmtree(temporary)
     lines = [*FINDING.findall(output)[:3], output.strip().rpartition("\n")[2]]
     return outcome, "; ".join(" ".join(line.split())[:160] for line in lines)
 
 
 def play(part: Part, cores: list[int], out: Path) -> Result:
-    """Keeps the output of each step, and after a failure all of the part's files."""
+    """Keeps the output of each step, and all of the part's files unless it has passed."""
     home = next(it for n in itertools.count(1) if not (it := out / f"{part.name}.{n}").exists())
     (folder := home / "files").mkdir(parents=True)
     began, before = time.monotonic(), ticks(cores)
@@ -72,7 +72,7 @@ def play(part: Part, cores: list[int], out: Path) -> Result:
             ends.append(run(step, cores, folder, home / f"step-{number}.txt", limit_s))
     busy, stolen, total = (new - old for new, old in zip(ticks(cores), before, strict=True))
     worst = max((outcome for outcome, _ in ends), key=list(Outcome).index)
-    if worst != Outcome.FAILED:
+    if worst == Outcome.PASSED:
         shutil.rmtree(folder)
     said = "; ".join(text for outcome, text in ends if outcome != Outcome.PASSED) or ends[0][1]
     return Result(part.name, worst, said, time.monotonic() - began, len(cores), busy / total, stolen / total)

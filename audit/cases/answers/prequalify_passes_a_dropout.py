@@ -9,7 +9,7 @@ import time
 from harness import Appliance
 from harness.tools import attempt
 
-from ..case import Stage, Wrong, long_case, need, verdict
+from ..case import Stage, Wrong, long_timed_case, need, verdict
 from ..market import trading
 
 
@@ -30,7 +30,7 @@ class Tripping(Appliance):
         super().follow(0 if is_out else order)
 
 
-@long_case
+@long_timed_case
 def prequalify_passes_a_dropout(stage: Stage) -> Wrong | None:
     homes = [Tripping(not stage.control) for _ in range(40)]
     cluster, _ = trading(stage, appliances=homes)
