@@ -62,6 +62,17 @@ the cores with the export. One run each, on a busy machine.
 | DuckDB, one device's month, 4 cores | 0.8 to 1.3 s | 13 million rows, from one real hour linked 720 times: 3.1 to 3.4 s for time and power, **6.6 to 7.9 s for all 16 columns** |
 | DuckDB, every home's energy | 0.4 s | |
 
+**The month again, on idle cores.** The 6.6 to 7.9 s above missed the aim of 5, and nothing was changed to meet it: those four cores had lost a quarter of their time to the host.
+`drills/device-month` now repeats the measurement. On a Zen 5 with under 1% withheld, with DuckDB 2.0.1, for the first, the middle and the last device:
+
+| Cores | All 16 columns, s | Time and power, s |
+|---|---|---|
+| 8 | 2.2, 2.5, 2.6 | 1.6, 1.3, 1.1 |
+| 4 | 3.0, 2.9, 2.7 | |
+| 2 | 4.0, 4.5, 4.8 | |
+
+The 720 files are links to one, so they were in the page cache. A real month of that feeder has 37 GB, of which the query reads the footers and at most two of each file's 59 row groups.
+
 `--device` gains from asking for 8 hours at once, and from asking for one page's time, which spares the search for the first block.
 It is still one request for each hour, and a gateway reads the whole feeder's blocks for it. A month at 5 Hz on a large feeder would
 take minutes, so that is a job for the open files.
