@@ -15,7 +15,7 @@ from enum import Enum
 from functools import partial
 from pathlib import Path
 
-from harness import Fleet
+from harness import Fleet, Trace
 
 from . import known, stalls
 from .case import CASES, ROOT, Case, NoVerdict, Stage
@@ -56,6 +56,8 @@ def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
         return Outcome.TIMED_OUT, str(error)
     except Exception as error:
         return Outcome.BROKEN, traceback.format_exc() + str(getattr(error, "stderr", None) or "")
+    if not wrong and Trace.has_measured and case.gates_ci:
+        return Outcome.BROKEN, "It measures how long something lasts, so it must be a `@timed_case`."
     if not wrong and known.always_shows(case):
         return Outcome.FIXED, "Make it an ordinary test, and take it off the README."
     if not wrong:
@@ -113,12 +115,12 @@ def main() -> int:
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=cores, help="by default one for each core")
     parser.add_argument("--control", action="store_true", help="leave the trigger out; the case must then be right")
-    parser.add_argument("--stall", action="store_true", help="hold each case up now and then, as a busy host does")
+    parser.add_argument("--stall-s", type=float, default=0, help="hold each case up for up to so long, now and then")
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_intermixed_args()
     if args.here:
-        if args.stall:
-            stalls.go_on_in_a_stalled_child()
+        if args.stall_s:
+            stalls.go_on_in_a_stalled_child(args.stall_s)
         outcome, text = play_here(
             next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here, args.control)
         )
@@ -128,8 +130,8 @@ def main() -> int:
     if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
-    chosen = named or [case for case in CASES if not case.cores and case.is_timed == args.timed]
-    played = play_all(args.binary, ["--control"] * args.control + ["--stall"] * args.stall, chosen, args.jobs)
+    chosen = named or [case for case in CASES if (case.is_timed if args.timed else case.gates_ci)]
+    played = play_all(args.binary, [f"--stall-s={args.stall_s}"] + ["--control"] * args.control, chosen, args.jobs)
     disagreements = [] if named else known.disagreements()
     problems = disagreements + [f"failed: {REPORTS[case]}" for case, outcome in played.items() if outcome.fails]
     counts = Counter(played.values())

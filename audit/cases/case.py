@@ -113,6 +113,10 @@ class Case:
     is_heavy: bool = False
     """It takes two cores at times, and its devices must keep up. So it runs after the others, with that many."""
 
+    @property
+    def gates_ci(self) -> bool:
+        return not (self.is_timed or self.cores)
+
 
 CASES: list[Case] = []
 

@@ -7,7 +7,7 @@ from signal import SIGKILL, SIGTERM
 
 from harness import wait_for
 
-from .case import Stage, Wrong, case
+from .case import Stage, Wrong, case, timed_case
 
 
 @case
@@ -64,7 +64,7 @@ def behind_firewall(stage: Stage, *matches: str) -> Wrong | None:
     return Wrong(f"30 s later, {acked} of 16 devices get acks", 16 - acked) if acked < 16 else None
 
 
-@case
+@timed_case
 def stale_outlasts_fault(stage: Stage) -> Wrong | None:
     """After each fault, every window since the start loses its mark within 3 s of the cluster being well."""
     cluster, fleet = stage.started([2] * 12, regions=2)

@@ -16,9 +16,10 @@ CHARGER, SOLAR = 0, 3
 
 def overload(fleet: Fleet, seconds: float) -> Wrong | None:
     load = Trace(fleet.load_w, seconds)
-    peak, over_s = max(load.values) / LIMIT_W, load.seconds_with(lambda watts: watts > 1.1 * LIMIT_W)
-    evidence = f"control drove the feeder to {peak:.0%} of its limit, and over 110% for {over_s:.1f} s"
-    return Wrong(evidence, over_s) if peak > 1.1 else None
+    if (peak := max(load.values) / LIMIT_W) <= 1.1:
+        return None
+    over_s = load.seconds_with(lambda watts: watts > 1.1 * LIMIT_W)
+    return Wrong(f"control drove the feeder to {peak:.0%} of its limit, and over 110% for {over_s:.1f} s", over_s)
 
 
 @case
@@ -111,7 +112,7 @@ def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
     return overload(fleet, 15)
 
 
-@case
+@timed_case
 def counted_twice_curtails_feeder(stage: Stage) -> Wrong | None:
     """A feeder is at 75% of its limit. Its relays stop hearing each other, so the controller adds their returns."""
     cluster, fleet = limited(stage, [Appliance(750) for _ in range(20)])

@@ -18,6 +18,16 @@ DATA = "machines/*/var/lib/nordlicht/*"
 
 @timed_case
 def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
+    return roll_under_a_dispatch(stage, watches_power=True)
+
+
+@case
+def roll_keeps_acked_readings(stage: Stage) -> Wrong | None:
+    """The part of `roll_dents_the_reserve` that no stall of the machine can excuse."""
+    return roll_under_a_dispatch(stage, watches_power=False)
+
+
+def roll_under_a_dispatch(stage: Stage, watches_power: bool) -> Wrong | None:
     """With the path of another binary in `NORDLICHT_BEFORE`, it installs that, and rolls forward, back and forward.
 
     If the stored format has changed, there is no way back, and that binary must refuse every folder instead.
@@ -54,7 +64,7 @@ def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
             break
         pids, rolling = {node["pid"] for node in cluster.status()["nodes"]}, machines("roll", binary)
         while rolling.poll() is None:
-            if None in fleet.orders() or abs(fleet.given_w() - 20_000) > 1000:
+            if watches_power and (None in fleet.orders() or abs(fleet.given_w() - 20_000) > 1000):
                 last = (stage.folder / "machines.log").read_text()[-300:]
                 return Wrong(f"{fleet.orders().count(None)} devices revert, and {fleet.given_w()} W are given: {last}")
             time.sleep(0.01)

@@ -8,8 +8,8 @@ from datetime import UTC, datetime
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
-STALL_S = 0.3, 0.6
 GAP_S = 5, 15
+"""The least and the most time between two stalls."""
 
 
 def stop_tree(pid: int) -> list[int]:
@@ -26,7 +26,7 @@ def stop_tree(pid: int) -> list[int]:
     return stopped
 
 
-def go_on_in_a_stalled_child() -> None:
+def go_on_in_a_stalled_child(longest_s: float) -> None:
     """Returns in a child process. The parent stalls the child and all that the child starts, and ends with it."""
     if not (child := os.fork()):
         return
@@ -36,7 +36,7 @@ def go_on_in_a_stalled_child() -> None:
             if os.waitpid(child, os.WNOHANG)[0]:
                 os._exit(0)
             time.sleep(0.1)
-        stopped, seconds = stop_tree(child), random.uniform(*STALL_S)
+        stopped, seconds = stop_tree(child), random.uniform(longest_s / 2, longest_s)
         print(f"Stalled for {seconds:.2f} s from {datetime.now(UTC):%T.%f}", flush=True)
         time.sleep(seconds)
         for pid in reversed(stopped):

@@ -4,22 +4,27 @@ import itertools
 import subprocess
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 T = TypeVar("T")
 
 
 def wait_for(what: str, probe: Callable[[], T | None], deadline_s: float = 90) -> T:
-    """Polls until the probe gives something true. A failed request or command counts as not yet."""
+    """Polls until the probe gives something true. A failed request or command counts as not yet.
+
+    The last poll is at the deadline, or after it if the machine has stalled.
+    """
     end, cause = time.monotonic() + deadline_s, None
-    while time.monotonic() < end:
+    while True:
+        left_s = end - time.monotonic()
         try:
             if found := probe():
                 return found
         except (OSError, subprocess.CalledProcessError) as error:
             cause = error
-        time.sleep(0.1)
-    raise TimeoutError(f"waited {deadline_s} s for {what}") from cause
+        if left_s <= 0:
+            raise TimeoutError(f"waited {deadline_s} s for {what}") from cause
+        time.sleep(min(0.1, left_s))
 
 
 def within(seconds: float, probe: Callable[[], object]) -> bool:
@@ -33,6 +38,9 @@ def within(seconds: float, probe: Callable[[], object]) -> bool:
 class Trace:
     """A value, sampled every 20 ms for so many seconds."""
 
+    has_measured: ClassVar[bool] = False
+    """This process has asked how long something lasted, which no test that gates CI may."""
+
     def __init__(self, probe: Callable[[], float], seconds: float) -> None:
         self.times: list[float] = []
         self.values: list[float] = []
@@ -43,5 +51,6 @@ class Trace:
             time.sleep(0.02)
 
     def seconds_with(self, test: Callable[[float], bool]) -> float:
+        Trace.has_measured = True
         spans = zip(itertools.pairwise(self.times), self.values, strict=False)
         return sum(later - at for (at, later), value in spans if test(value))

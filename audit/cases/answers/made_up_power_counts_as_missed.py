@@ -7,11 +7,11 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..market import region, sell, trading
 
 
-@case
+@timed_case
 def made_up_power_counts_as_missed(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
     sell(cluster, "fcr_n", 0.05)

@@ -2,13 +2,13 @@
 
 import time
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..homes.home import Home
 from ..homes.plant import Plant
 from ..homes.sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def met_dispatch_called_missed(stage: Stage) -> Wrong | None:
     plants = [Plant(0, -10_000, 10_000, 60, refresh_s=0.1 if stage.control else 1) for _ in range(2)]
     links = [modbus({1: Inverter(it, [701, 702, 704, 713], 10_000)}) + "sunspec.poll_ms = 100" for it in plants]

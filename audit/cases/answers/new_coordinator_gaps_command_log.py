@@ -9,10 +9,10 @@ from signal import SIGTERM
 from harness.procedures import add_node
 from harness.tools import attempt
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 
-@case
+@timed_case
 def new_coordinator_gaps_command_log(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([15, 15])
     cluster.end_nodes(SIGTERM, "controller:1")

@@ -2,11 +2,11 @@
 
 from harness import Appliance, Trace
 
-from ..case import NoVerdict, Stage, Wrong, case
+from ..case import NoVerdict, Stage, Wrong, timed_case
 from ..dispatch import dispatch, limit, usual_w
 
 
-@case
+@timed_case
 def relief_counts_as_missed(stage: Stage) -> Wrong | None:
     """One of two feeders would draw 30 kW, and has a limit of 20 kW. The region gets a dispatch of 15 kW."""
     cluster, fleet = stage.started([15, 15], appliances=[Appliance(2_000) for _ in range(30)])

@@ -6,7 +6,7 @@ from collections import deque
 
 from harness import Appliance, wait_for
 
-from ..case import NoVerdict, Stage, Wrong, case
+from ..case import NoVerdict, Stage, Wrong, timed_case
 
 LATE_S = 4
 
@@ -24,7 +24,7 @@ class Late(Appliance):
             self.true_w = self.wanted_w(self.pending.popleft()[1])
 
 
-@case
+@timed_case
 def report_times_from_minute_means(stage: Stage) -> Wrong | None:
     """A response time must be about 4 s, or be left out. The control's report is of three minutes."""
     cluster, _ = stage.started([20], appliances=[Late() for _ in range(20)])

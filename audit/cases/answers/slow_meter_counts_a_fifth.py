@@ -8,13 +8,13 @@ import time
 
 from harness.api import now_ms
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..homes.home import Home
 from ..homes.plant import Plant
 from ..homes.sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def slow_meter_counts_a_fifth(stage: Stage) -> Wrong | None:
     plant = Plant(2000, -4000, 4000, 60, refresh_s=0.05 if stage.control else 1)
     home = Home(stage, modbus({1: Inverter(plant, [701, 702, 704, 713], 4000)}))

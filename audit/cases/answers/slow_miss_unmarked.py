@@ -5,13 +5,13 @@
 
 import time
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..homes.home import Home
 from ..homes.plant import Plant
 from ..homes.sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def slow_miss_unmarked(stage: Stage) -> Wrong | None:
     plants = [Plant(0, -4000 if stage.control else 0, 4000, 60) for _ in range(2)]
     home = Home(stage, *(modbus({1: Inverter(it, [701, 702, 704, 713], 4000)}) for it in plants), native_w=3000)

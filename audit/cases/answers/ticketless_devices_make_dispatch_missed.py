@@ -7,14 +7,14 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..steering import batteries, dispatch, half_cut_off, mean_given_w
 
 UNACKED, TICKETLESS = range(8), range(32, 40)
 DISPATCH_W = 30_000
 
 
-@case
+@timed_case
 def ticketless_devices_make_dispatch_missed(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([40], appliances=batteries(32))
     cluster.order("feeder-limit", "0", "--watts", "40000", "--force")

@@ -7,10 +7,10 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 
-@case
+@timed_case
 def unheard_dispatch_marked_missed(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([50, 50])
     cluster.order("dispatch", "0", "--mw", "0.1", "--for-s", "300")

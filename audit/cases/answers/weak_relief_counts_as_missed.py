@@ -7,7 +7,7 @@ import time
 
 from harness import Appliance, Deployment, Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import dispatch, limit, usual_w
 
 
@@ -28,7 +28,7 @@ def dispatched_beside_relief(stage: Stage, watts: int) -> tuple[Deployment, floa
     return cluster, usual_w(fleet) - relief_w
 
 
-@case
+@timed_case
 def weak_relief_counts_as_missed(stage: Stage) -> Wrong | None:
     cluster, added_w = dispatched_beside_relief(stage, 15_000)
     need(abs(added_w - 15_000) < 500, f"the dispatch of 15000 W added {added_w:.0f} W")

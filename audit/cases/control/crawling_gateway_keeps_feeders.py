@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGSTOP
 
 from harness.readings import pair
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 ROUNDS = 10
@@ -20,7 +20,7 @@ def trace(request: int, thread: int) -> None:
     need(ctypes.CDLL(None).ptrace(request, thread, None, None) == 0, "ptrace is refused")
 
 
-@case
+@timed_case
 def crawling_gateway_keeps_feeders(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20])
     owner = pair(cluster)[0]

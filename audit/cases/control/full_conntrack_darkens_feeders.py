@@ -9,10 +9,10 @@ from signal import SIGKILL
 
 from harness.network import drop
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 
-@case
+@timed_case
 def full_conntrack_darkens_feeders(stage: Stage) -> Wrong | None:
     # Any such rule makes the kernel track flows.
     drop("ct state invalid ip daddr 192.0.2.1", heals=False)

@@ -8,11 +8,11 @@ from signal import SIGKILL
 
 from harness import within
 
-from ..case import Stage, Wrong, case, need
+from ..case import Stage, Wrong, need, timed_case
 from ..market import QUARTER, load, now_s, trading, utc
 
 
-@case
+@timed_case
 def restarted_node_waits_for_map(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage, [4] * 12, 12)
     first = now_s(cluster) // QUARTER * QUARTER + 3600

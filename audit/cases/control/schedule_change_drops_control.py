@@ -8,11 +8,11 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..market import QUARTER, load, now_s, trading, utc
 
 
-@case
+@timed_case
 def schedule_change_drops_control(stage: Stage) -> Wrong | None:
     days, rate = 1 if stage.control else 390, "2mbit"
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)

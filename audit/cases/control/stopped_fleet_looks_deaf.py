@@ -5,7 +5,7 @@ Their gateway hears and acks their retries, so it must not be taken for deaf. In
 
 import json
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 SCENARIO = """
 duration_s = 8
@@ -15,7 +15,7 @@ fleet = { devices = 800, feeders = 4, regions = 1, links = "ideal" }
 FAULT = 'fault = [{ at = 7.0, until = 8.0, do = "drop_acks", devices = { feeders = [0], count = 10 } }]\n'
 
 
-@case
+@timed_case
 def stopped_fleet_looks_deaf(stage: Stage) -> Wrong | None:
     for seed in range(1, 7):
         out = stage.drill(f"seed = {seed}{SCENARIO}" + FAULT * (not stage.control))

@@ -5,7 +5,7 @@ It draws 11 kW throughout, and its feeder must show that. In the control it publ
 
 import time
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from .broker import Broker
 from .home import Home
 from .plant import Plant
@@ -29,6 +29,6 @@ def in_bursts(stage: Stage, apart_s: float) -> Wrong | None:
     )
 
 
-@case
+@timed_case
 def bursts_end_carrying(stage: Stage) -> Wrong | None:
     return in_bursts(stage, 0.05)

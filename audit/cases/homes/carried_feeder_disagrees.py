@@ -7,13 +7,13 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, long_case, verdict
+from ..case import Stage, Wrong, long_timed_case, verdict
 from .broker import Broker
 from .home import Home
 from .plant import Plant
 
 
-@long_case
+@long_timed_case
 def carried_feeder_disagrees(stage: Stage) -> Wrong | None:
     broker, state = Broker(stage.folder), {"w": 500, "hz": 50.0}
 

@@ -7,14 +7,14 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import dispatch
 from .broker import Broker
 from .home import Home
 from .plant import Plant
 
 
-@case
+@timed_case
 def carried_followers_hide_deaf(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
     plants = [Plant(0, -1000, 1000, 60, refresh_s=0.2 if stage.control else 1) for _ in range(15)]

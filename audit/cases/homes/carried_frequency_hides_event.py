@@ -9,7 +9,7 @@ import time
 from harness import Trace
 from harness.station import Station
 
-from ..case import Stage, Wrong, long_case, verdict
+from ..case import Stage, Wrong, long_timed_case, verdict
 from .broker import Broker
 from .home import Home
 from .plant import Plant
@@ -17,7 +17,7 @@ from .plant import Plant
 FREQUENCY = 101
 
 
-@long_case
+@long_timed_case
 def carried_frequency_hides_event(stage: Stage) -> Wrong | None:
     broker, state = Broker(stage.folder), {"w": 500, "hz": 50.0}
 

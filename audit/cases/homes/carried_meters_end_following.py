@@ -7,13 +7,13 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import dispatch
 from .broker import Broker
 from .home import Home
 
 
-@case
+@timed_case
 def carried_meters_end_following(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
     home = Home(

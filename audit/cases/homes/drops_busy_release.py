@@ -4,13 +4,13 @@ import time
 
 from harness import wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import BUSY, Inverter, modbus
 
 
-@case
+@timed_case
 def drops_busy_release(stage: Stage) -> Wrong | None:
     plant, asked = Plant(500, -4000, 4000, 60), []
     inverter = Inverter(plant, [701, 702, 704, 713], 4000)

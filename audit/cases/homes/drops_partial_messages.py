@@ -3,13 +3,13 @@
 Each must give a reading.
 """
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .broker import Broker
 from .home import Home
 from .plant import Plant
 
 
-@case
+@timed_case
 def drops_partial_messages(stage: Stage) -> Wrong | None:
     broker, plant = Broker(stage.folder), Plant(500, -4000, 4000, 60)
 

@@ -10,7 +10,7 @@ import time
 from device import READING, Device, Seat, seal
 from harness import Appliance
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from .broker import Broker
 from .home import Home
 
@@ -33,7 +33,7 @@ class Fast(Device):
         """Its link loses nothing."""
 
 
-@case
+@timed_case
 def fast_meters_take_carried_weight(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
     home = Home(stage, *(broker.add_meter(number, 24) for number in range(48)))

@@ -8,13 +8,13 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import ILLEGAL_ADDRESS, Inverter, modbus
 
 
-@case
+@timed_case
 def hung_up_write_ends_readings(stage: Stage) -> Wrong | None:
     def refuse(_point: str | None, _count: int, written: list[int]) -> int | None:
         if written and not stage.control:

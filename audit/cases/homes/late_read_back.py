@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from harness import within
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import Inverter, modbus
@@ -28,7 +28,7 @@ class Lagging(Inverter):
         return bytes(body)
 
 
-@case
+@timed_case
 def late_read_back(stage: Stage) -> Wrong | None:
     plant = Plant(500, -4000, 4000, 60)
     home = Home(stage, modbus({1: (Inverter if stage.control else Lagging)(plant, [701, 702, 704, 713], 4000)}))

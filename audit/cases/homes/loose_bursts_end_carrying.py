@@ -3,10 +3,10 @@
 It draws 11 kW throughout, and its feeder must show that. In the control it publishes once each time.
 """
 
-from ..case import Stage, Wrong, case
+from ..case import Stage, Wrong, timed_case
 from .bursts_end_carrying import in_bursts
 
 
-@case
+@timed_case
 def loose_bursts_end_carrying(stage: Stage) -> Wrong | None:
     return in_bursts(stage, 0.3)

@@ -7,14 +7,14 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import dispatch
 from .broker import Broker
 from .home import Home
 from .plant import Plant
 
 
-@case
+@timed_case
 def one_slow_battery_ends_following(stage: Stage) -> Wrong | None:
     broker, plant = Broker(stage.folder), Plant(0, -3000, 3000, 60, refresh_s=0.1 if stage.control else 1)
     pumps = [broker.add_meter(number, 10, 0.5) for number in range(30)]

@@ -6,13 +6,13 @@ Its last charge is seconds old, so the readings must go on. In the control the a
 import time
 from signal import SIGCONT, SIGSTOP
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .broker import Broker
 from .home import Home
 from .plant import Plant
 
 
-@case
+@timed_case
 def reconnect_forgets_charge(stage: Stage) -> Wrong | None:
     broker, plant, charge = Broker(stage.folder), Plant(0, -4000, 4000), {"soc": 60}
     link = broker.add(

@@ -7,13 +7,13 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def shared_line_drops_offer(stage: Stage) -> Wrong | None:
     units = {it: Inverter(Plant(0, -4000, 4000, 60), [701, 702, 704, 713], 4000, serial=it) for it in range(1, 5)}
     shared = modbus(units, delay_s=0.08)

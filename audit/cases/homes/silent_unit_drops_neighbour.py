@@ -4,13 +4,13 @@ import time
 
 from harness import wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def silent_unit_drops_neighbour(stage: Stage) -> Wrong | None:
     plant = Plant(500, -4000, 4000, 60, refresh_s=2)
     solar = Inverter(Plant(0, 0, 0), [103, 121, 123], 5000, serial=2)

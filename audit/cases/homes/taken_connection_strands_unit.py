@@ -8,13 +8,13 @@ import time
 
 from harness import wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import ILLEGAL_ADDRESS, Inverter, modbus
 
 
-@case
+@timed_case
 def taken_connection_strands_unit(stage: Stage) -> Wrong | None:
     units = {unit: Inverter(Plant(0, -4000, 4000, 60), [701, 702, 704, 713], 4000, unit) for unit in (1, 2)}
     address = modbus(units, connections=2)

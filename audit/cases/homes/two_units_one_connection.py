@@ -1,12 +1,12 @@
 """Two inverters are units 1 and 2 behind one address, which takes one connection. Both must report and be offered."""
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import Inverter, modbus
 
 
-@case
+@timed_case
 def two_units_one_connection(stage: Stage) -> Wrong | None:
     units = {unit: Inverter(Plant(-3000, -3000, 0), [103, 121, 123], 5000, serial=unit) for unit in (1, 2)}
     address = modbus(units, connections=2 if stage.control else 1)

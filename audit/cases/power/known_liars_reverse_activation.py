@@ -8,10 +8,10 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 
-@case
+@timed_case
 def known_liars_reverse_activation(stage: Stage) -> Wrong | None:
     _, fleet = stage.started([50, 50])
     fleet.collect(25)

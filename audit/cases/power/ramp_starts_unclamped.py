@@ -6,11 +6,11 @@ kW.
 
 import time
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..market import order, sell, trading
 
 
-@case
+@timed_case
 def ramp_starts_unclamped(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
     order(cluster, "dispatch", 0, "--mw", 0.02 if stage.control else 0.1, "--for-s", 100)
