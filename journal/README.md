@@ -158,6 +158,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [The kernel sheds replays](marked-repeats.md)
 - [Sockets in order](ordered-sockets.md)
+- [Unheard seats are placed together](unheard-seats.md)
 - [Refilling a second copy](refill.md)
 - [Placement](placement.md)
 - [Calm placement, and judging nodes by their work](calm-placement.md)
@@ -170,6 +171,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
 - [A lane for backlogs, in place of a budget](backlog-lane.md)
+- [Turns that follow the link](turns-that-follow-the-link.md)
 - [Repair within the budget, and spare time that is real](paced-repair.md)
 - [Taking a backlog only after a rest](rest-before-backlog.md)
 - [Four fixed partners for each gateway](fixed-partners.md)
@@ -178,7 +180,6 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Retries that get somewhere](retries-that-get-somewhere.md)
 - [A move costs only what it must](cheaper-moves.md)
 - [A minority without acks, and a return during congestion](minorities-and-congestion.md)
-- [Quicker turns and 32 sockets: not yet in the tree](unmerged-overload-work.md)
 
 ## Scale
 

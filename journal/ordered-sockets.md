@@ -58,6 +58,15 @@ These are single runs with a turn of 1 s, on a Zen 4 whose host withheld about a
 
 No feeder was starved in a whole round, and the largest server took 0.86 GB. The profile led to [placing unheard seats together](unheard-seats.md).
 
+With that, three runs of each build in turns gave these figures, **at a load of only 38 to 57%.** The processor and the time that its host withheld were not noted.
+
+| | 8 sockets | 32 sockets, and the seats placed together |
+|---|---|---|
+| Ten times the devices: million readings a second on time | 1.9 to 2.7 | 4.4 to 4.6, with 480 to 530 MB in the largest server |
+| Ten times the frames, unmarked: live readings on time | 71 to 86% | 100% |
+
+The second row is owed to shedding a feeder's unmarked replays by their header, which came with the same commits.
+
 ## The simulation with 32 sockets
 
 "Give the simulated gateway the driver's sockets and their order" was reverted. A simulated gateway has ten sources, so one feeder's turn is a tenth of its traffic and has a tenth of its buffer. One seed each:

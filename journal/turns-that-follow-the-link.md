@@ -21,6 +21,19 @@ An idle gateway took a feeder's backlog at 3 to 8 times real time. On separate m
 **The credit follows the link.** A credit of 32 makes a concentrator send ten times its bytes, which a narrow link can't carry. But such a link delays the live readings too, and the ledger shows that.
 So a turn begins at 8, and doubles each time that it has been tried and seven in eight seats' readings still came within 400 ms. Otherwise it halves. A link gets at most twice what it has carried.
 
+## Figures
+
+"Before" is the lane alone. "After" also has [32 sockets](ordered-sockets.md#the-second-try) and [unheard seats that are placed together](unheard-seats.md), so no row shows the turns by themselves.
+
+| A pause of 10 s | Drained before, s | After | An old reading against a live one, before | After |
+|---|---|---|---|---|
+| An early form, on a noisy Zen 4. All void | 20.5 | 17.2, 18.5 | 0.64 | 0.47 to 0.49 |
+| Three runs of each in turns, **at a load of only 38 to 57%** | 8.3 to 16.9 | 7.2 to 7.7 | 0.65 to 0.90 | 0.44 to 0.52 |
+
+In the second set, the loss of a site passed, and that of a gateway drained in 6.3 s, where 6 are due. Its processor and the time that its host withheld were not noted.
+
+These changes first stayed out of the tree, since they shifted a seeded test onto [an older bug](bugs/returning-logs-leave-future-window-unmarked.md), which had to be fixed first.
+
 ## Wrong guesses
 
 - **That larger batches are what makes old readings cheap.** By arithmetic, 32 in a frame save 7 ns a reading over 16. The credit matters for an idle gateway's speed alone.

@@ -1,6 +1,8 @@
 //! Watches every aggregator's public API while the drill runs, as a control room would.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +41,8 @@ pub struct Watch {
     heard: Receiver<(Micros, u16, Heard)>,
     eager: Arc<AtomicBool>,
     table: TableWriter<Published>,
+    /// Why each answer was `stale`, which the record doesn't say.
+    causes: BufWriter<File>,
     /// The window in progress when the first and the latest status came, with the time of each.
     pub windows_seen: Option<[(Micros, Window); 2]>,
     /// What is heard of earlier windows is not kept, since the fleet was not enrolled yet.
@@ -64,9 +68,20 @@ impl Watch {
             std::thread::spawn(move || watcher.follow_regions());
         }
         let table = TableWriter::create(&setup.folders.record)?;
+        let mut causes = BufWriter::new(File::create(setup.folders.logs.join("stale.csv"))?);
+        writeln!(causes, "at_us,aggregator,scope,id,window,cause")?;
         let enrolled_from =
             if crate::rig::enrols(&setup.script.scenario) { Window::NEVER } else { Window(1) };
-        Ok(Self { client, regions: fleet.regions, heard, eager, table, windows_seen: None, enrolled_from })
+        Ok(Self {
+            client,
+            regions: fleet.regions,
+            heard,
+            eager,
+            table,
+            causes,
+            windows_seen: None,
+            enrolled_from,
+        })
     }
 
     /// While eager, it asks for the cluster's state twenty times a second, and otherwise once.
@@ -105,6 +120,10 @@ impl Watch {
         afterwards: bool,
     ) -> Result<()> {
         for window in windows {
+            if let Some(cause) = window.stale_cause {
+                let (id, number, cause) = (window.id, window.window().0, cause.name());
+                writeln!(self.causes, "{at_us},{aggregator},{scope:?},{id},{number},{cause}")?;
+            }
             self.table.push(&Published {
                 at_us,
                 afterwards,
@@ -129,7 +148,8 @@ impl Watch {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
+        self.causes.flush()?;
         Ok(self.table.finish()?)
     }
 }
