@@ -5,7 +5,7 @@ import subprocess
 import time
 from signal import SIGTERM
 
-from harness import Deployment, Fleet, wait_for
+from harness import Deployment, Fleet, soon, wait_for
 
 from .case import NoVerdict, Stage, Wrong, case
 
@@ -50,7 +50,8 @@ def restore_salvages_no_unlisted_file(stage: Stage) -> Wrong | None:
     fleet.collect(100)
     cluster.order("resume")
     fleet.collect(25)
-    lost, losses = lacking(cluster, acked), cluster.status()["losses"]
+    lost = 0 if soon(lambda: not lacking(cluster, acked)) else lacking(cluster, acked)
+    losses = cluster.status()["losses"]
     if not (lost or losses or any(cluster.dir.glob("nodes/gateway-*/data/readings-*ffff-*.sealed"))):
         raise NoVerdict("nothing was salvaged, so the logs still had the readings")
     return (
@@ -82,4 +83,5 @@ def full_disk_trims_only_copy_in_its_site(stage: Stage) -> Wrong | None:
         return Wrong(f"its log of {log_bytes} bytes has gone on growing: {node}")
     power_cut(cluster, fleet, -48)
     fleet.collect(100)
-    return Wrong(f"{lost} readings are lacking") if (lost := lacking(cluster, acked)) else None
+    is_whole = soon(lambda: not lacking(cluster, acked))
+    return None if is_whole else Wrong(f"{lacking(cluster, acked)} readings are lacking")

@@ -45,6 +45,11 @@ def region(cluster: Cluster) -> Json:
     return found | dict(found.get("window", {}))
 
 
+def whole_region(cluster: Cluster) -> Json:
+    """Region 0 at a moment when every device's headroom is counted, which it isn't just after a stall."""
+    return wait_for("all headroom", lambda: (it := region(cluster))["headroom_coverage"] == 1 and it or None)
+
+
 def now_s(cluster: Cluster) -> float:
     return now_ms(cluster) / 1000
 

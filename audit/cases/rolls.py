@@ -11,7 +11,7 @@ from signal import SIGHUP, SIGTERM
 
 from harness import Deployment, Fleet, wait_for
 
-from .case import ROOT, Stage, Wrong, case, timed_case
+from .case import ROOT, Stage, Wrong, case, long_case, timed_case
 
 DATA = "machines/*/var/lib/nordlicht/*"
 
@@ -21,7 +21,7 @@ def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
     return roll_under_a_dispatch(stage, watches_power=True)
 
 
-@case
+@long_case
 def roll_keeps_acked_readings(stage: Stage) -> Wrong | None:
     """The part of `roll_dents_the_reserve` that no stall of the machine can excuse."""
     return roll_under_a_dispatch(stage, watches_power=False)

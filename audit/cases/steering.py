@@ -2,10 +2,11 @@
 
 import statistics
 import time
+from collections.abc import Callable
 from signal import SIGKILL
 
 from device import Address
-from harness import Appliance, Deployment, Fleet, Trace
+from harness import Appliance, Deployment, Fleet, Trace, soon
 
 from .case import Wrong, verdict
 
@@ -25,6 +26,18 @@ def dispatch(cluster: Deployment, watts: int) -> None:
 def mean_given_w(fleet: Fleet) -> int:
     """Over the next second."""
     return round(statistics.mean(Trace(fleet.given_w, 1).values))
+
+
+def mean_once(fleet: Fleet, is_right: Callable[[int], bool]) -> int:
+    """The first second's mean that is right, or else the last. Like `soon`, it is only for a fault that lasts."""
+    means_w: list[int] = []
+
+    def look() -> bool:
+        means_w.append(mean_given_w(fleet))
+        return is_right(means_w[-1])
+
+    soon(look)
+    return means_w[-1]
 
 
 def half_cut_off(

@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from harness import Appliance, Fleet, wait_for
+from harness import Appliance, Fleet, soon, wait_for
 
 from .case import NoVerdict, Stage, Wrong, case
 
@@ -138,14 +138,12 @@ def lost_stop_is_shown_and_lifted(stage: Stage) -> Wrong | None:
         fleet.flash[id]["stop"] = f"{int((time.time() + 365 * 86_400) * 1e6)} 0 0"
     fleet.switch_on(range(10))
     fleet.collect(50)
-    following, status = sum(order is not None for order in fleet.orders()), cluster.cli("status")
-    if following != 10 or "10 DEVICES HOLD A LATER STOP" not in status:
-        return Wrong(f"{following} of 20 devices follow, and status says: {status}")
+    if not soon(lambda: fleet.commanded() == 10 and "10 DEVICES HOLD A LATER STOP" in cluster.cli("status")):
+        return Wrong(f"{fleet.commanded()} of 20 devices follow, and status says: {cluster.cli('status')}")
     cluster.order("resume")
     fleet.collect(50)
-    following, status = sum(order is not None for order in fleet.orders()), cluster.cli("status")
-    if following != 20 or "STOP" in status:
-        return Wrong(f"after a resume, {following} of 20 devices follow, and status says: {status}")
+    if "STOP" in (status := cluster.cli("status")) or not soon(lambda: fleet.commanded() == 20):
+        return Wrong(f"after a resume, {fleet.commanded()} of 20 devices follow, and status says: {status}")
     return None
 
 

@@ -4,7 +4,7 @@ from .cluster import Cluster, Demo, Json
 from .deployment import Deployment
 from .fleet import Appliance, Fleet
 from .process import DeviceProcess
-from .waiting import Trace, wait_for, within
+from .waiting import Trace, soon, wait_for, within
 
 __all__ = [
     "Appliance",
@@ -15,6 +15,7 @@ __all__ = [
     "Fleet",
     "Json",
     "Trace",
+    "soon",
     "wait_for",
     "within",
 ]

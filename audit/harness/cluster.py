@@ -71,6 +71,11 @@ class Cluster:
         rows: list[Json] = page[key]
         return rows + self.pages(path, key, page["next"], end_ms, api) if page.get("next") else rows
 
+    def lease_holder(self) -> str:
+        """The controller of region 0, once it has one."""
+        [number] = wait_for("a controller", lambda: {self.get("/v1/regions/0")["controller"]} - {None})
+        return f"controller:{number}"
+
     def enrolment(self, rows: Iterable[str]) -> Path:
         """A file of rows of device, feeder, region and action."""
         (file := self.folder / "enrol.csv").write_text("\n".join(["device,feeder,region,action", *rows, ""]))

@@ -8,6 +8,9 @@ from typing import ClassVar, TypeVar
 
 T = TypeVar("T")
 
+RECOVERY_S = 15
+"""After a stall of the machine, control is back within a second or two, and an agent's offer within about ten."""
+
 
 def wait_for(what: str, probe: Callable[[], T | None], deadline_s: float = 90) -> T:
     """Polls until the probe gives something true. A failed request or command counts as not yet.
@@ -33,6 +36,11 @@ def within(seconds: float, probe: Callable[[], object]) -> bool:
         return bool(wait_for("it", probe, seconds))
     except TimeoutError:
         return False
+
+
+def soon(probe: Callable[[], object]) -> bool:
+    """In place of a single look, which may fall just after a stall. Only for a fault that doesn't end by itself."""
+    return within(RECOVERY_S, probe)
 
 
 class Trace:

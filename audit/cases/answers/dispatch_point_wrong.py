@@ -6,6 +6,7 @@ A dispatch of 100 kW is cut down to 20 kW by a later sale of FCR-D. Then a test 
 import struct
 import time
 
+from harness import Trace, wait_for
 from harness.api import call
 from harness.station import Station
 
@@ -18,9 +19,15 @@ def dispatch_point_wrong(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
     station, seen = Station(cluster, 2404), []
 
+    def read_beside_steady_power() -> list[tuple[float, int, float]]:
+        """Empty while the power moves, as it does after a stall of the machine."""
+        given_w, (mw, quality) = Trace(fleet.given_w, 1).values, struct.unpack_from("<fB", station.read(107))
+        is_steady = max(given_w) - min(given_w) < 3000 and None not in fleet.orders()
+        return [(mw, quality, given_w[-1] / 1e6)] * is_steady
+
     def look(what: str) -> None:
         time.sleep(3)
-        (mw, quality), given = struct.unpack_from("<fB", station.read(107)), fleet.given_w() / 1e6
+        [(mw, quality, given)] = wait_for("steady power", read_beside_steady_power)
         seen.append(
             (
                 quality != 0 or abs(mw - given) < 0.005,

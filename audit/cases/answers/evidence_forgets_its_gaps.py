@@ -18,7 +18,7 @@ def evidence_forgets_its_gaps(stage: Stage) -> Wrong | None:
     start = now_s(cluster) // 60 * 60 + 60
     time.sleep(start + 5 - now_s(cluster))
     if not stage.control:
-        cluster.running[f"controller:{cluster.get('/v1/regions/0')['controller']}"].kill()
+        cluster.running[cluster.lease_holder()].kill()
     times = "--from", utc(start), "--to", utc(start + 60), "--allow-missing"
     rows = settlement(cluster, *times)
     need(rows, "the export is empty")

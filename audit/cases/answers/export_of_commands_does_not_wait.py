@@ -19,7 +19,7 @@ def export_of_commands_does_not_wait(stage: Stage) -> Wrong | None:
     time.sleep(30)  # Until then a new aggregator calls every gap `repairing`.
     start = now_ms(cluster)
     time.sleep(2)
-    holder = cluster.running[f"controller:{cluster.get('/v1/regions/0')['controller']}"]
+    holder = cluster.running[cluster.lease_holder()]
     holder.send_signal(SIGSTOP)
     threading.Timer(8, holder.send_signal, [SIGCONT]).start()
 

@@ -9,7 +9,7 @@ import time
 from harness import Appliance
 
 from ..case import Stage, Wrong, case, verdict
-from ..market import sell
+from ..market import sell, whole_region
 from ..power.one_store_hides_empty_fleet import Store
 from ..steering import mean_given_w
 
@@ -22,7 +22,7 @@ def few_full_stores_count_as_empty(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([40], appliances=low + [Store(10_000) for _ in range(8)])
     sell(cluster, "fcr_n", 0.012)
     time.sleep(15)
-    region = cluster.get("/v1/regions/0")
+    region = whole_region(cluster)
     return verdict(
         region["energy"]["endurance_up_min"] > 300,
         f"with 80 kWh in 8 batteries, the region shows {region['energy']} and recharge_w "

@@ -8,6 +8,8 @@ from contextlib import suppress
 from time import sleep
 from urllib.error import HTTPError
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, need, verdict
 
 
@@ -15,12 +17,14 @@ from ..case import Stage, Wrong, case, need, verdict
 def moved_device_called_revoked(stage: Stage) -> Wrong | None:
     cluster, _ = stage.started([20, 20])
 
+    states: list[str] = []
+
     def move() -> None:
         for feeder in 1, 0, 1:
             cluster.enrol([int(stage.control)], feeder, 0, "move")
             sleep(3)
+        soon(lambda: len(states) > 100)
 
-    states = []
     with ThreadPoolExecutor() as pool:
         moves = pool.submit(move)
         while not moves.done():

@@ -4,11 +4,18 @@ It orders each sine as `prequalify` does, and reads how long it will run. The fi
 The control leaves out the periods of 70, 90 and 150 s.
 """
 
-from harness import Cluster, Json, wait_for
+from functools import partial
+
+from harness import Cluster, Json, soon, wait_for
 from harness.api import call
 
 from ..case import Stage, Wrong, case, need, verdict
 from ..market import region, trading
+
+
+def is_taken(cluster: Cluster, period_s: int) -> bool:
+    sine = {"product": "fcr_n", "mw": 0.06, "period_s": period_s, "hold_s": 300}
+    return call(cluster, "/v1/regions/0/test", sine)[0] == 200
 
 
 def running_test(cluster: Cluster, period_s: int) -> Json:
@@ -23,10 +30,7 @@ def prequalify_plays_too_few_sines(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
     short = []
     for period, least in DEMANDED.items():
-        status = call(
-            cluster, "/v1/regions/0/test", {"product": "fcr_n", "mw": 0.06, "period_s": period, "hold_s": 300}
-        )[0]
-        need(status == 200, "the test was refused")
+        need(soon(partial(is_taken, cluster, period)), "the test was refused")
         test = running_test(cluster, period)
         if (cycles := round((test["until"] - test["from"]) / 1000 / period) - 1) < least:
             short.append(f"{period} s has {cycles} of {least}")

@@ -5,7 +5,7 @@ The control cuts nothing.
 
 from signal import SIGKILL
 
-from harness import wait_for, within
+from harness import soon, wait_for, within
 from harness.network import cut
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -20,7 +20,8 @@ def revoke_unknown_to_gateways(stage: Stage, devices: int, dead_relays: int, all
         cluster.end_nodes(SIGKILL, *cluster.named("relay")[:dead_relays])
     cluster.enrol_rows([f"{id},,,revoke" for id in range(devices)])
     has_stopped = within(allowed_s, lambda: fleet.orders()[:devices] == [None] * devices)
-    need(all(fleet.orders()[devices:]), "the other devices have stopped too")
+    need(soon(lambda: all(fleet.orders()[devices:])), "the other devices have stopped too")
+    has_stopped &= fleet.orders()[:devices] == [None] * devices
     return verdict(has_stopped, f"{allowed_s} s after the revocation, the orders are {fleet.orders()[:devices]}")
 
 

@@ -6,6 +6,7 @@ The control only restarts the nodes.
 import time
 from signal import SIGTERM
 
+from harness import soon
 from harness.station import Station
 
 from ..case import Stage, Wrong, case, verdict
@@ -26,9 +27,12 @@ def station_keeps_old_token_key(stage: Stage) -> Wrong | None:
         cluster.wait_until_healthy()
         station.read(FREQUENCY)
     time.sleep(8)
-    is_valid = not station.read(FREQUENCY)[4] & INVALID
-    station.send_setpoint(0.01)
-    is_confirmed = station.answer(CONFIRMATION, 150)[0]
+
+    def takes_a_setpoint() -> bool:
+        station.send_setpoint(0.01)
+        return station.answer(CONFIRMATION, 150)[0]
+
+    is_valid, is_confirmed = soon(lambda: not station.read(FREQUENCY)[4] & INVALID), soon(takes_a_setpoint)
     return verdict(
         is_valid and is_confirmed, f"the frequency is valid: {is_valid}; a setpoint is taken: {is_confirmed}"
     )

@@ -6,6 +6,8 @@
 import time
 from signal import SIGKILL
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, need, verdict
 from ..steering import mean_given_w
 
@@ -20,6 +22,7 @@ def undelivered_dispatch_not_missed(stage: Stage) -> Wrong | None:
     else:
         cluster.end_nodes(SIGKILL, *cluster.named("relay"))
     time.sleep(15)
+    soon(lambda: cluster.get("/v1/regions/0")["dispatch_missed"])
     region = cluster.get("/v1/regions/0")
     need(not mean_given_w(fleet) and region["dispatch"], "the dispatch is given, or has ended")
     print(cluster.cli("status"))

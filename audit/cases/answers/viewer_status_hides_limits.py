@@ -5,7 +5,7 @@ The control asks with an analyst's token.
 
 import os
 
-from harness import wait_for
+from harness import soon, wait_for
 from harness.tools import run
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -19,8 +19,11 @@ def viewer_status_hides_limits(stage: Stage) -> Wrong | None:
     cluster.order("setpoint", "0", "--activation=-1", "--for-s", "600")
     token = cluster.cli("token", "--role", "analyst" if stage.control else "viewer").strip()
     wait_for("the limit", lambda: "LIMITED" in cluster.cli("status"))
-    code, said = run(
-        stage.binary, "status", "--api", cluster.status()["api"], env=os.environ | {"NORDLICHT_TOKEN": token}
-    )
-    need(code == 0 and "LIMITED" in cluster.cli("status"), said)
-    return verdict("LIMITED" in said or "withheld" in said, f"a feeder is at its limit, and the status is: {said}")
+
+    def status() -> str:
+        code, said = run(stage.binary, "status", "--api", cluster.api, env=os.environ | {"NORDLICHT_TOKEN": token})
+        return "" if code else said
+
+    is_marked = soon(lambda: "LIMITED" in (said := status()) or "withheld" in said)
+    need(soon(lambda: "LIMITED" in cluster.cli("status")), "the feeder has left its limit")
+    return verdict(is_marked, f"a feeder is at its limit, and the status is: {status()}")

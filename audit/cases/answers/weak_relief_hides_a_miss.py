@@ -3,11 +3,11 @@
 All batteries give 80% of what they claim. In the control no feeder is relieved.
 """
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .weak_relief_counts_as_missed import dispatched_beside_relief
 
 
-@case
+@timed_case
 def weak_relief_hides_a_miss(stage: Stage) -> Wrong | None:
     cluster, added_w = dispatched_beside_relief(stage, -15_000)
     region = cluster.get("/v1/regions/0")

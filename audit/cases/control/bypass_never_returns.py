@@ -23,7 +23,8 @@ def bypass_never_returns(stage: Stage) -> Wrong | None:
 
     def count(counter: str, from_s: int, to_s: int) -> int:
         def by(second: int) -> int:
-            return sum({it["node"]: it["counters"][counter] for it in rows if it["t_s"] <= second}.values())
+            known = (it for it in rows if it["t_s"] <= second and counter in it["counters"])
+            return sum({it["node"]: it["counters"][counter] for it in known}.values())
 
         return by(to_s) - by(from_s)
 

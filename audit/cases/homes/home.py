@@ -59,6 +59,10 @@ class Home:
         [rows] = wait_for("readings", lambda: [self.cluster.pages(path, "readings", began, began + 1000 * seconds)], 20)
         return [row for row in rows if not row.get("carried")]
 
+    def classes(self, appliance: int) -> list[str]:
+        """Those of its next readings."""
+        return sorted({row["class"] for row in wait_for("readings", lambda: self.readings(3, appliance), 20)})
+
 
 class Alone(Home):
     """A region that has only the agent's appliances, dealt out to so many feeders."""

@@ -4,6 +4,7 @@ The reserve must be what the battery gives.
 """
 
 import time
+from functools import partial
 
 from harness import wait_for
 
@@ -11,6 +12,11 @@ from ..case import Stage, Wrong, case, verdict
 from .home import Home
 from .plant import Plant
 from .sunspec import Inverter, modbus
+
+
+def power_in_direction(plant: Plant, sign: int) -> int:
+    """0 while the battery rests, or goes the other way."""
+    return max(0, sign * plant.power_w)
 
 
 @case
@@ -21,10 +27,10 @@ def ignores_power_settings(stage: Stage) -> Wrong | None:
     home = Home(stage, modbus({1: inverter}))
     wait_for("a reserve", lambda: home.reserve("up"), 40)
     time.sleep(5)
-    offered, given = [home.reserve("up"), home.reserve("down")], []
+    offered, given = [wait_for("a reserve", partial(home.reserve, way)) for way in ("up", "down")], []
     for share in (1, -1):
         home.activate(share)
         time.sleep(3)
-        given.append(abs(plant.power_w))
+        given.append(wait_for("the order", partial(power_in_direction, plant, -share), 15))
     is_right = all(abs(a - b) <= 100 for a, b in zip(offered, given, strict=False))
     return verdict(is_right, f"the reserve up and down was {offered} W, and full activation gave {given} W")

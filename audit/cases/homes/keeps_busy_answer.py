@@ -21,7 +21,7 @@ def battery(stage: Stage, busy_at: str) -> str:
 def keeps_busy_answer(stage: Stage) -> Wrong | None:
     home = Home(stage, battery(stage, "713.ID"), battery(stage, "704.WSetRvrtTms"))
     is_offered = home.offers("up", 8000, 80)
-    classes = [sorted({row["class"] for row in home.readings(2, it)}) for it in (0, 1)]
+    classes = [home.classes(it) for it in (0, 1)]
     return verdict(
         is_offered and classes == [["battery"]] * 2,
         f"the reserve up is {home.reserve('up')} of 8000 W; their readings have the classes {classes}",

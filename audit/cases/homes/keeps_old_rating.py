@@ -2,6 +2,8 @@
 
 import time
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, verdict
 from .home import Home
 from .plant import Plant
@@ -18,8 +20,5 @@ def keeps_old_rating(stage: Stage) -> Wrong | None:
     home.offers("down", 6000, 30)
     home.activate(-0.5)
     time.sleep(8)
-    asked_w = home.reserve("down") // 2
-    return verdict(
-        asked_w and abs(plant.power_w - asked_w) <= 150,
-        f"half of the reserve is {asked_w} W, and it draws {plant.power_w} W",
-    )
+    is_right = soon(lambda: (asked_w := home.reserve("down") // 2) and abs(plant.power_w - asked_w) <= 150)
+    return verdict(is_right, f"half of the reserve is {home.reserve('down') // 2} W, and it draws {plant.power_w} W")

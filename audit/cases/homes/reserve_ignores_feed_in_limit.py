@@ -5,6 +5,8 @@ One inverter has the limit in model 704, and the other in model 123. The control
 
 import time
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, verdict
 from .home import Home
 from .plant import Plant
@@ -21,9 +23,12 @@ def reserve_ignores_feed_in_limit(stage: Stage) -> Wrong | None:
     home = Home(stage, modbus({1: new}), modbus({1: old}))
     home.wait_for_readings()
     time.sleep(15)
+    most_w = -sum(it.least_w for it in plants)
+    soon(lambda: home.reserve("up") > most_w - 200)
     offered_w = home.reserve("up")
     home.activate(1)
     time.sleep(5)
+    soon(lambda: all(it.power_w == it.least_w for it in plants))
     given_w = -sum(it.power_w for it in plants)
     return verdict(
         abs(offered_w - given_w) <= 200,

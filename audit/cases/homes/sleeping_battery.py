@@ -21,7 +21,7 @@ def sleeping_battery(stage: Stage) -> Wrong | None:
     first.plant.percent = 60
     second.put(124, WChaMax=4000)
     is_offered = home.offers("up", 8000, 80)
-    classes = [sorted({row["class"] for row in home.readings(2, it)}) for it in (0, 1)]
+    classes = [home.classes(it) for it in (0, 1)]
     return verdict(
         is_offered and classes == [["battery"]] * 2,
         f"the reserve up is {home.reserve('up')} of 8000 W; their readings have the classes {classes}",

@@ -2,6 +2,8 @@
 
 import time
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, verdict
 from .home import Home
 from .plant import Plant
@@ -19,7 +21,8 @@ def takes_solar_for_battery(stage: Stage) -> Wrong | None:
     home.offers("down", 5000, 25)
     home.activate(-1)
     time.sleep(3)
-    classes = [sorted({row["class"] for row in home.readings(3, it)}) for it in (0, 1)]
+    classes = [home.classes(it) for it in (0, 1)]
+    soon(lambda: zero.plant.power_w == blank.plant.power_w == 0)
     powers = [zero.plant.power_w, blank.plant.power_w]
     return verdict(
         classes == [["solar"]] * 2 and powers == [0, 0],

@@ -14,7 +14,7 @@ from harness.api import call, ticket
 from harness.network import cut, drop, heal
 
 from ..case import Stage, Wrong, case, need, verdict
-from ..steering import mean_given_w
+from ..steering import mean_once
 
 
 @case
@@ -38,7 +38,8 @@ def abandoned_order_undoes_later(stage: Stage) -> Wrong | None:
     time.sleep(0.5)
     heal()
     time.sleep(10)
-    watts, audit = mean_given_w(fleet), [it["order"].partition(" for")[0] for it in cluster.get("/v1/audit")["entries"]]
+    watts = mean_once(fleet, lambda watts: watts < -27_000)
+    audit = [it["order"].partition(" for")[0] for it in cluster.get("/v1/audit")["entries"]]
     return verdict(
         watts < -27_000, f"the last confirmed order is for -30000 W, and the devices give {watts} W; audit: {audit}"
     )

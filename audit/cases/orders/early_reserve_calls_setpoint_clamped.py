@@ -8,12 +8,12 @@ import time
 
 from harness.api import call, ticket
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 
 ASKED_W = 90_000
 
 
-@case
+@timed_case
 def early_reserve_calls_setpoint_clamped(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20, 20])
     fleet.delay_s = lambda device, port: 0.01 + device * 0.002

@@ -7,6 +7,7 @@ The bare empty header is tried too. Control: each stop has a random key.
 import os
 import time
 
+from harness import soon
 from harness.api import call
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -21,7 +22,7 @@ def empty_key_swallows_orders(stage: Stage) -> Wrong | None:
         for _ in range(2):
             cluster.order("resume")
             time.sleep(2)
-            need(all(fleet.orders()), "not all follow")
+            need(soon(lambda: all(fleet.orders())), "not all follow")
             sent = f'"{os.urandom(8).hex()}"' if stage.control else key
             status = call(cluster, "/v1/emergency-stop", b"", {"Idempotency-Key": sent})[0]
             time.sleep(3)

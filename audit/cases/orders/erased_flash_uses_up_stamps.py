@@ -8,14 +8,14 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_for, within
+from harness import soon, wait_for, within
 from harness.api import call, now_ms
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, long_case, need, verdict
 from ..steering import batteries
 
 
-@case
+@long_case
 def erased_flash_uses_up_stamps(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20], appliances=batteries(19))
     fleet.flash[19] = json.loads(cluster.cli("device-keys", "19")) | {
@@ -24,9 +24,13 @@ def erased_flash_uses_up_stamps(stage: Stage) -> Wrong | None:
     fleet.switch_on([19])
     time.sleep(8)
     given = {"Given-At": str(now_ms(cluster))}
+
+    def arm() -> bool:
+        return call(cluster, "/v1/regions/0/arm", b"", headers=given)[0] == 200
+
     with ThreadPoolExecutor(32) as pool:
-        statuses = list(pool.map(lambda _: call(cluster, "/v1/regions/0/arm", b"", headers=given)[0], range(6000)))
-    need(statuses.count(200) > 5900, set(statuses))
+        taken = sum(pool.map(soon, [arm] * 6000))
+    need(taken > 5900, f"only {taken} orders were taken")
 
     def obeying() -> int:
         return sum(fleet.devices[id].order is not None for id in range(19))

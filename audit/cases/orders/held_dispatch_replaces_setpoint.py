@@ -6,6 +6,7 @@ setpoint.
 
 import time
 
+from harness import soon
 from harness.api import call, now_ms
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -32,6 +33,7 @@ def held_dispatch_replaces_setpoint(stage: Stage) -> Wrong | None:
         time.sleep(1)
         status = call(cluster, f"/v1/regions/0/{path}", body, {"Given-At": decided})[0]
         time.sleep(2)
+        soon(lambda: fleet.given_w() < -46_000)
         seen[path] = status, round(fleet.given_w() / 1e3)
     return verdict(
         all(kw < -45 for _, kw in seen.values()),

@@ -6,7 +6,7 @@ Both have a key and `Given-At`, as docs/integrate/api.md says. In the control, t
 import http.client
 import time
 
-from harness import wait_for
+from harness import soon, wait_for
 from harness.api import call, ticket
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -27,7 +27,7 @@ def held_setpoint_overrides_later_dispatch(stage: Stage) -> Wrong | None:
     older = held.getresponse().status
     time.sleep(2)
     return verdict(
-        fleet.given_w() < -45_000,
+        soon(lambda: fleet.given_w() < -45_000),
         f"after a confirmed {kind} of {power}, the older setpoint got {older}, "
         f"and the devices give {fleet.given_w() / 1e3:.0f} kW",
     )

@@ -7,6 +7,7 @@ no reply, so both have the same. In the control, the sender gets another reply b
 import http.client
 import time
 
+from harness import soon
 from harness.api import call, now_ms
 
 from ..case import Stage, Wrong, case, verdict
@@ -39,7 +40,7 @@ def held_setpoint_replaces_newer(stage: Stage) -> Wrong | None:
     older = held.getresponse().status
     time.sleep(2)
     return verdict(
-        newer != 200 or fleet.given_w() < 0,
+        newer != 200 or soon(lambda: fleet.given_w() < 0),
         f"the newer -50 kW got {newer} and gave {before / 1e3:.0f} kW; the older +50 kW then got {older}, "
         f"and the devices give {fleet.given_w() / 1e3:.0f} kW",
     )

@@ -38,7 +38,7 @@ def lost_reply_refuses_next_order(stage: Stage) -> Wrong | None:
         else:
             # A reversal would show within this time.
             time.sleep(1)
-        return status, fleet.given_w() < 0
+        return status, wait_for("power", fleet.given_w, 10) < 0
 
     expected = {("lost", 1): (200, True), ("held", 1): (412, True)}
     if not stage.control:

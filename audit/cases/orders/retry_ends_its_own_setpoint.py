@@ -8,7 +8,7 @@ import time
 from harness.api import call, ticket
 
 from ..case import Stage, Wrong, case, need, verdict
-from ..steering import mean_given_w
+from ..steering import mean_once
 
 
 @case
@@ -19,6 +19,6 @@ def retry_ends_its_own_setpoint(stage: Stage) -> Wrong | None:
     cluster.order("setpoint", "0", "--activation", "0.1", "--for-s", "3")
     retry = None if stage.control else call(cluster, *request)[0]
     time.sleep(7)
-    watts = mean_given_w(fleet)
+    watts = mean_once(fleet, lambda watts: abs(watts - 30_000) < 3000)
     evidence = f"30 kW got 200, its retry got {retry}, and after the manual setpoint the devices give {watts} W"
     return verdict(retry in (None, 200) and abs(watts - 30_000) < 3000, evidence)

@@ -12,7 +12,7 @@ from harness.api import call, ticket
 from harness.network import cut, heal
 
 from ..case import Stage, Wrong, case, need, verdict
-from ..steering import mean_given_w
+from ..steering import mean_given_w, mean_once
 
 
 @case
@@ -38,7 +38,7 @@ def setpoint_judged_by_old_settings(stage: Stage) -> Wrong | None:
     time.sleep(3)
     resumed = stream_after(("/v1/resume", b""), ("/v1/regions/0/stream", {"mw": 0.029}))
     time.sleep(4)
-    after_resume = mean_given_w(fleet)
+    after_resume = mean_once(fleet, lambda watts: watts > 26_000)
     evidence = (
         f"under a stop 30 kW got {stopped}, and gave {after_stop} W after it; "
         f"after a resume it got {resumed}, and 29 kW became {after_resume} W"

@@ -7,11 +7,11 @@ import time
 
 from harness.api import call, ticket
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, long_case, need, verdict
 from ..steering import mean_given_w
 
 
-@case
+@long_case
 def setpoint_retry_forgotten_early(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20, 20], regions=2)
     request = "/v1/regions/0/stream", {"mw": 0.03, "hold_s": 5}, ticket(cluster)

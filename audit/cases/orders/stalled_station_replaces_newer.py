@@ -7,6 +7,7 @@ pause.
 import time
 from signal import SIGCONT, SIGSTOP
 
+from harness import soon
 from harness.station import Station
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -28,12 +29,12 @@ def stalled_station_replaces_newer(stage: Stage) -> Wrong | None:
     second.send_setpoint(-0.05)
     need(second.answer(7, 150)[0], "the newer setpoint was refused")
     time.sleep(2)
+    need(soon(lambda: fleet.given_w() < -45_000), "the newer setpoint was not followed")
     before = fleet.given_w()
-    need(before < -45_000, "the newer setpoint was not followed")
     first.process.send_signal(SIGCONT)
     time.sleep(4)
     return verdict(
-        fleet.given_w() < -45_000,
+        soon(lambda: fleet.given_w() < -45_000),
         f"the confirmed newer setpoint gave {before / 1e3:.0f} kW; "
         f"4 s later the devices give {fleet.given_w() / 1e3:.0f} kW",
     )

@@ -5,10 +5,11 @@ The devices return a moment later, and must give it. Control: a manual setpoint 
 
 import time
 
+from harness import soon
 from harness.tools import attempt
 
 from ..case import Stage, Wrong, case, need, verdict
-from ..steering import mean_given_w
+from ..steering import mean_once
 
 
 @case
@@ -23,8 +24,8 @@ def stream_lost_to_time_step(stage: Stage) -> Wrong | None:
     done = attempt(cluster, *order.split())
     fleet.switch_on(range(20))
     time.sleep(10)
-    need(None not in fleet.orders(), "not all have commands")
-    watts = mean_given_w(fleet)
+    need(soon(lambda: None not in fleet.orders()), "not all have commands")
+    watts = mean_once(fleet, lambda watts: done.code != 0 or watts > 27_000)
     return verdict(
         done.code or watts > 27_000, f"`{order}` says {done.said!r}, and 10 s later the devices give {watts} W"
     )

@@ -4,7 +4,7 @@ import time
 
 from harness import Appliance
 
-from ..case import Stage, Wrong, case
+from ..case import Stage, Wrong, timed_case
 from ..dispatch import dispatch, usual_w
 
 
@@ -13,7 +13,7 @@ class Weak(Appliance):
         self.true_w = 0.8 * self.wanted_w(order)
 
 
-@case
+@timed_case
 def cancelled_dispatch_never_gauged(stage: Stage) -> Wrong | None:
     """Batteries give 80% of what they claim. For 40 s, the answer to 50.05 Hz cancels a dispatch of 15 kW."""
     batteries: list[Appliance] = [Weak() for _ in range(30)]

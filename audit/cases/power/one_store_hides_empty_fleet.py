@@ -10,6 +10,7 @@ from datetime import UTC, datetime, timedelta
 from harness import Appliance
 
 from ..case import Stage, Wrong, case, verdict
+from ..market import whole_region
 
 
 class Store(Appliance):
@@ -32,7 +33,7 @@ def one_store_hides_empty_fleet(stage: Stage) -> Wrong | None:
     (stage.folder / "sold.csv").write_text(sold)
     cluster.order("schedule", "load", str(stage.folder / "sold.csv"), "--zone", "UTC")
     time.sleep(15)
-    region = cluster.get("/v1/regions/0")
+    region = whole_region(cluster)
     minutes, recharge_w = region["energy"]["endurance_up_min"], region["schedule"]["recharge_w"]
     metrics = cluster.open("/metrics").read().decode().splitlines()
     [low] = [line.split()[-1] for line in metrics if line.startswith("nordlicht_region_endurance_low")]

@@ -4,10 +4,10 @@ All batteries give 80% of what they claim. In the control no feeder is relieved.
 """
 
 from ..answers.weak_relief_counts_as_missed import dispatched_beside_relief
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 
-@case
+@timed_case
 def relief_hides_gain(stage: Stage) -> Wrong | None:
     cluster, added_w = dispatched_beside_relief(stage, -15_000)
     is_marked = cluster.get("/v1/regions/0")["dispatch_missed"]

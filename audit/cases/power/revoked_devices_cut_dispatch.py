@@ -23,5 +23,5 @@ def revoked_devices_cut_dispatch(stage: Stage) -> Wrong | None:
     reserve_w = cluster.get("/v1/regions/0")["reserve_up_w"]
     return verdict(
         abs(given_w - 30_000) < 1500,
-        f"from 22 to 26 s after the revocation it gives {given_w:.0f} W of 30,000, with a reserve of {reserve_w:.0f} W",
+        f"from 22 to 26 s after the revocation it gives {given_w:.0f} W of 30,000, with a reserve of {reserve_w} W",
     )

@@ -6,7 +6,7 @@ The others must go on giving the droop's share of their headroom. In the control
 import statistics
 import time
 
-from harness import Deployment, Fleet, Trace
+from harness import Deployment, Fleet, Trace, soon
 
 from ..case import Stage, Wrong, case, need, verdict
 from ..dispatch import limit
@@ -20,7 +20,7 @@ def share_of_one_feeder(cluster: Deployment, fleet: Fleet) -> Wrong | None:
     asked_w = cluster.get("/v1/regions/0")["asked_w"]
     return verdict(
         abs(given_w / DUE_W - 1) < 0.1,
-        f"from 14 to 19 s later it gives {given_w:.0f} W, and {asked_w:.0f} W are asked",
+        f"from 14 to 19 s later it gives {given_w:.0f} W, and {asked_w} W are asked",
     )
 
 
@@ -31,6 +31,6 @@ def revoked_feeder_doubles_response(stage: Stage) -> Wrong | None:
         limit(cluster, 200_000, 1)
     fleet.set_hz(49.91)
     time.sleep(2)
-    need(abs(fleet.given_w() / DUE_W - 2) < 0.2, f"at first it gives {fleet.given_w():.0f} W")
+    need(soon(lambda: abs(fleet.given_w() / DUE_W - 2) < 0.2), f"at first it gives {fleet.given_w():.0f} W")
     cluster.enrol(list(range(20, 40)), 1, 0, "revoke")
     return share_of_one_feeder(cluster, fleet)

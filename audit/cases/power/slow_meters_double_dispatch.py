@@ -17,7 +17,7 @@ from agent.mqtt_battery import CONFIG, PORT
 from agent.plant import Plant
 from harness import Appliance, Deployment, Trace, wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import dispatch
 
 PLANTS = {id: Plant(0, refresh_s=2.3, haste=0) for id in range(20, 100)}
@@ -55,7 +55,7 @@ def given_w() -> float:
     return -sum(it.power_w for it in PLANTS.values())
 
 
-@case
+@timed_case
 def slow_meters_double_dispatch(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20, 80], appliances=[Appliance(0, 0, 0) for _ in range(20)])
     Home.start_broker(stage.folder / "mosquitto.conf")

@@ -16,7 +16,7 @@ from ..case import Stage, Wrong, case, verdict
 def stale_holder_curtails_feeder(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20, 40], appliances=[Appliance(3_000) for _ in range(60)])
     fleet.collect(30)
-    holder = f"controller:{cluster.get('/v1/regions/0')['controller']}"
+    holder = cluster.lease_holder()
     if not stage.control:
         cut(cluster, [holder], cluster.named("coordinator"), "ip protocol tcp")
     cluster.enrol_rows(f"{it},0,,move" for it in range(20, 40))

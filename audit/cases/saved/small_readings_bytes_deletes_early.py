@@ -21,7 +21,10 @@ def small_readings_bytes_deletes_early(stage: Stage) -> Wrong | None:
     words = subprocess.check_output([stage.binary, "config", "check", cluster.folder / "cluster.toml"], text=True)
     number, unit = re.findall(r"`readings_bytes` lasts ([\d.]+) (\w)", words)[0]
     lasts_s = float(number) * {"s": 1, "m": 60, "h": 3600}[unit]
-    acked = fleet.collect(int(min(lasts_s, 120) * 5 * 0.55))
+    # All devices' readings count, since one that is held up skips windows while the others go on filling the disk.
+    wanted = total(fleet.saved) + len(fleet.devices) * int(min(lasts_s, 120) * 5 * 0.55)
+    wait_for("acks", lambda: total(fleet.saved) >= wanted)
+    acked = {device: list(times) for device, times in fleet.saved.items()}
     saved_s = len(fleet.saved[0]) / 5
     power_cut(cluster, fleet, -48)
     fleet.collect(200)

@@ -7,6 +7,8 @@ import subprocess
 import time
 from signal import SIGHUP
 
+from harness import soon
+
 from ..case import Stage, Wrong, case, verdict
 
 
@@ -29,7 +31,7 @@ def failed_rotate_takes_next_step(stage: Stage) -> Wrong | None:
         cluster.running[name].send_signal(SIGHUP)
     time.sleep(6)
     return verdict(
-        step.startswith("Step 1") and fleet.commanded() == 30,
+        step.startswith("Step 1") and soon(lambda: fleet.commanded() == 30),
         f"the first run exits {first.returncode}, and its repeat says {step!r}; with the coordinators reloaded, "
         f"{fleet.commanded()} of 30 devices are commanded",
     )

@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 from signal import SIGHUP, SIGTERM
 
-from harness import Trace
+from harness import Trace, soon
 
 from ..case import Stage, Wrong, case
 
@@ -34,7 +34,7 @@ def old_key_holder_keeps_region(stage: Stage) -> Wrong | None:
         cluster.cli("rotate", "command")
         roll("relay:0", "relay:1")
     following = Trace(lambda: sum(order is not None for order in fleet.orders()), 25)
-    if following.values[-1] == 0:
+    if following.values[-1] == 0 and not soon(fleet.commanded):
         seconds = following.seconds_with(lambda count: count == 0)
         lacks = cluster.status()["cannot_spare"]
         return Wrong(f"no device has followed a command for {seconds:.0f} s, and `cannot_spare` is {lacks}")

@@ -6,7 +6,7 @@ Devices must stay under control. The moment is a race, so it has several tries. 
 import time
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
-from harness import Trace
+from harness import soon
 
 from ..case import Stage, Wrong, case, verdict
 
@@ -27,5 +27,7 @@ def paused_relay_hands_out_held_list(stage: Stage) -> Wrong | None:
         time.sleep(2)
         if not any("the new command key" in lack for lack in cluster.status()["cannot_spare"]):
             break
-    count = Trace(fleet.commanded, 15).values[-1]
+    time.sleep(15)
+    soon(lambda: fleet.commanded() == 8)
+    count = fleet.commanded()
     return verdict(count == 8, f"{count} of 8 devices follow, and `cannot_spare` is {cluster.status()['cannot_spare']}")

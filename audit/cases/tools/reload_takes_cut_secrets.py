@@ -6,6 +6,7 @@ upgrading.md says that a bad file changes nothing. The control reloads the whole
 import time
 from signal import SIGHUP
 
+from harness import soon
 from harness.tools import run
 
 from ..case import Stage, Wrong, case, verdict
@@ -26,7 +27,7 @@ def reload_takes_cut_secrets(stage: Stage) -> Wrong | None:
     print(cluster.cli("status"))
     said = [line.split(None, 1)[1] for line in cluster.log_of(name).read_text().splitlines() if "reloaded" in line]
     return verdict(
-        fleet.commanded() == 30,
+        soon(lambda: fleet.commanded() == 30),
         f"{fleet.commanded()} of 30 devices are commanded 10 s later; `config check` exits {checked}, "
         f"and the node logs {said}",
     )

@@ -2,10 +2,10 @@
 
 import time
 
-from ..case import NoVerdict, Stage, Wrong, case
+from ..case import NoVerdict, Stage, Wrong, timed_case
 
 
-@case
+@timed_case
 def removed_controller_gaps_command_log(stage: Stage) -> Wrong | None:
     """The lease holder is drained, and removed as soon as the coordinators allow it. Its process runs on."""
     cluster, fleet = stage.started([2, 2])

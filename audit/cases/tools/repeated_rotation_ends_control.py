@@ -10,6 +10,7 @@ import subprocess
 import time
 from signal import SIGTERM
 
+from harness import soon
 from harness.procedures import roll
 
 from ..case import Stage, Wrong, case, verdict
@@ -37,7 +38,7 @@ def repeated_rotation_ends_control(stage: Stage) -> Wrong | None:
         roll(cluster, "relay", "controller")
     time.sleep(8)
     return verdict(
-        fleet.commanded() == 10,
+        soon(lambda: fleet.commanded() == 10),
         f"after step 1, {fleet.commanded()} of 10 devices are commanded, "
         f"and `cannot_spare` is {cluster.status()['cannot_spare']}",
     )

@@ -6,10 +6,10 @@ No disk was touched, so the fleet must not be stopped. In the control all three 
 import time
 from signal import SIGTERM
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 
-@case
+@timed_case
 def restart_taken_for_restore(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([10])
     first, second, last = cluster.named("coordinator")

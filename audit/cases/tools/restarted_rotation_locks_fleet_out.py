@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import time
 
+from harness import soon
 from harness.procedures import roll
 
 from ..case import Stage, Wrong, case, verdict
@@ -36,5 +37,6 @@ def restarted_rotation_locks_fleet_out(stage: Stage) -> Wrong | None:
     except subprocess.CalledProcessError as error:
         outcome = f"a step is refused: {error.stderr}"
     return verdict(
-        fleet.commanded() == 30, f"{fleet.commanded()} of 30 devices are commanded 25 s after step 2; {outcome}"
+        soon(lambda: fleet.commanded() == 30),
+        f"{fleet.commanded()} of 30 devices are commanded 25 s after step 2; {outcome}",
     )

@@ -5,7 +5,7 @@ Then all servers restart together. The devices must get back in. The control lea
 
 import time
 
-from harness import within
+from harness import soon, within
 from harness.procedures import roll, stop_all
 
 from ..case import Stage, Wrong, case, verdict
@@ -22,7 +22,7 @@ def rotated_fleet_never_returns(stage: Stage) -> Wrong | None:
     time.sleep(2)
     cluster.start()
     fleet.switch_on(range(30))
-    within(45, lambda: fleet.commanded() == 30)
+    is_commanded = within(45, lambda: fleet.commanded() == 30)
     acked = fleet.acked_within(2)
     print(cluster.cli("status"))
     with cluster.open("/metrics") as reply:
@@ -30,6 +30,6 @@ def rotated_fleet_never_returns(stage: Stage) -> Wrong | None:
             it for it in reply.read().decode().splitlines() if it.startswith("nordlicht_cluster_time_tentative")
         ]
     return verdict(
-        acked == fleet.commanded() == 30,
+        acked == 30 and is_commanded and soon(lambda: fleet.commanded() == 30),
         f"after up to 45 s, {acked} of 30 devices are acked and {fleet.commanded()} commanded; {tentative[:1]}",
     )

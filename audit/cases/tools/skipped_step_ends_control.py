@@ -3,9 +3,10 @@
 Devices must stay under control, and the old key must end once a controller has the new one.
 """
 
+import time
 from signal import SIGTERM
 
-from harness import Trace, wait_for
+from harness import soon, wait_for
 
 from ..case import Stage, Wrong, case, verdict
 
@@ -30,7 +31,9 @@ def skipped_step_ends_control(stage: Stage) -> Wrong | None:
     if stage.control:
         restart(*cluster.named("controller"))
     restart(*cluster.named("relay"))
-    count, lacks = Trace(following, 25).values[-1], cluster.status()["cannot_spare"]
+    time.sleep(25)
+    soon(lambda: following() == 8)
+    count, lacks = following(), cluster.status()["cannot_spare"]
     is_named = stage.control or any("the new command key" in lack for lack in lacks)
     if wrong := verdict(count == 8 and is_named, f"{count} of 8 devices follow, and `cannot_spare` is {lacks}"):
         return wrong

@@ -6,6 +6,7 @@ The roll of step 2 must stop, or leave the fleet under control. The control rest
 import time
 from signal import SIGHUP, SIGTERM
 
+from harness import soon
 from harness.procedures import roll
 from harness.tools import attempt
 
@@ -30,5 +31,6 @@ def unannounced_key_passes_wait(stage: Stage) -> Wrong | None:
             break
         passed += 1
     time.sleep(10)
+    soon(lambda: fleet.commanded() == 8)
     count = fleet.commanded()
     return verdict(count == 8, f"`status --wait` passed after {passed} of 2 restarts; {count} of 8 devices obey")
