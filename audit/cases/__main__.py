@@ -112,8 +112,7 @@ def main() -> int:
     parser.add_argument("binary", type=lambda text: Path(text).resolve(strict=True))
     parser.add_argument("names", nargs="*", help="issues or cases; by default those that gate CI")
     parser.add_argument("--timed", action="store_true", help="play the cases that rest on real time in their place")
-    cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--jobs", type=int, default=cores, help="by default one for each core")
+    parser.add_argument("--jobs", type=int, help="by default one for each core, and a quarter more for those of CI")
     parser.add_argument("--control", action="store_true", help="leave the trigger out; the case must then be right")
     parser.add_argument("--stall-s", type=float, default=0, help="hold each case up for up to so long, now and then")
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
@@ -131,7 +130,9 @@ def main() -> int:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
     chosen = named or [case for case in CASES if (case.is_timed if args.timed else case.gates_ci)]
-    played = play_all(args.binary, [f"--stall-s={args.stall_s}"] + ["--control"] * args.control, chosen, args.jobs)
+    cores = len(os.sched_getaffinity(0))
+    jobs = args.jobs or (cores * 5 // 4 if all(case.gates_ci for case in chosen) else cores)
+    played = play_all(args.binary, [f"--stall-s={args.stall_s}"] + ["--control"] * args.control, chosen, jobs)
     disagreements = [] if named else known.disagreements()
     problems = disagreements + [f"failed: {REPORTS[case]}" for case, outcome in played.items() if outcome.fails]
     counts = Counter(played.values())
