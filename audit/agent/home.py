@@ -12,6 +12,7 @@ from harness.home_firewall import GROUP, TO_DEVICES, follow_devices
 from . import mqtt_battery
 from .inverter import Inverter
 from .plant import RATED_W, Plant
+from .stalls import Stalls
 
 NATIVE = range(20)
 STEERED = ["setpoint", "rates", "cap", "mqtt"]
@@ -31,6 +32,7 @@ def udp_ports(pid: int) -> list[int]:
 class Home:
     def __init__(self, binary: Path, folder: Path, cleanup: ExitStack) -> None:
         self.config, self.log = folder / "agent.toml", folder / "agent.log"
+        self.stalls = Stalls()
         self.inverters = {
             "setpoint": Inverter(Plant(500), 5020, [701, 702, 704, 713]),
             "rates": Inverter(Plant(-500), 5021, [103, 124], unit=126),
@@ -82,6 +84,9 @@ class Home:
         self.agent.wait()
 
     def agent_ports(self) -> list[int]:
+        assert self.agent.poll() is None, (
+            f"the agent ended with {self.agent.returncode}: {self.log.read_text()[-2000:]}"
+        )
         return udp_ports(self.agent.pid)
 
     def to_agent(self) -> str:

@@ -46,7 +46,7 @@ class Agent(unittest.TestCase):
         for name in STEERED:
             orders = plants[name].orders
             last_set = max(place for place, (_, watts) in enumerate(orders) if watts is not None)
-            self.assertLess(orders[last_set + 1][0] - began, within_s + SLACK_S, name)
+            self.assertLess(self.home.stalls.running_s(began, orders[last_set + 1][0]), within_s + SLACK_S, name)
         return {name for name in STEERED if plants[name].lapses > lapses[name]}
 
     def assert_no_setpoint(self, since: float) -> None:

@@ -12,6 +12,16 @@ async function give(page, kind, fields) {
   await click(page, "Give order", "Give");
 }
 
+/** A search shows one moment, and a device that was just held up is not following. */
+async function findUntil(page, facts) {
+  for (const deadline = Date.now() + 60_000; ; await page.waitForTimeout(500)) {
+    await click(page, "Find");
+    const shown = await page.locator("#device:not(:empty)").textContent();
+    if (facts.test(shown)) return;
+    assert.ok(Date.now() < deadline, shown);
+  }
+}
+
 const row = (page, table, hasText) => page.locator(`${table} tr`, { hasText }).first();
 
 test("an order shows with its value, end and author, and can be ended", async () => {
@@ -51,8 +61,7 @@ test("an order shows with its value, end and author, and can be ended", async ()
   await page.getByText(`NOT COVERED: region 2 from ${tomorrow} 06:30`).waitFor();
 
   await page.getByLabel("Device id").fill("0");
-  await click(page, "Find");
-  await page.locator("#device", { hasText: /reporting.*feeder 0.*concentrator.*commandsyes/ }).waitFor();
+  await findUntil(page, /reporting.*feeder 0.*concentrator.*commandsyes/);
   await finish(page, "control-room");
   run("schedule", "clear", "2");
 });

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::net::Ipv4Addr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error, Scope};
 use nordlicht_core::Role;
@@ -59,14 +59,25 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
     assert!(cluster.http("GET /", "").1.contains("<title>Nordlicht</title>"));
 
     let reader = cluster.token("analyst");
-    // More streams than there is room for, of which only the status line is ever read.
+    let counted_as_turned_away = || {
+        let nodes = cluster.client.only(0).nodes().ok()?.nodes;
+        let first = nodes.into_iter().find(|node| node.node_id() == Role::Aggregator.node(0))?;
+        first.counters.get("api_turned_away").copied()
+    };
+    let (before, began) = (eventually("the counter", counted_as_turned_away), Instant::now());
+    // Six streams more than there is room for, of which only the status line is ever read.
     let mut stuck: Vec<_> = (0..70).map(|_| cluster.send("GET /v1/feeders/live", &reader)).collect();
     let turned_away = stuck.iter_mut().map(|stream| {
         let mut status = [0; 12];
         stream.read_exact(&mut status).unwrap();
         usize::from(status.ends_with(b"503"))
     });
-    assert_eq!(turned_away.sum::<usize>(), 6);
+    let refused = turned_away.sum::<usize>();
+    // After a second, a stream that has stalled gives way to a new one, which then needs no refusal.
+    assert!(refused == 6 || refused < 6 && began.elapsed() >= Duration::from_secs(1), "{refused}");
+    eventually("six to be refused or to give way", || {
+        counted_as_turned_away().filter(|count| *count >= before + 6)
+    });
     assert_eq!(cluster.http("POST /v1/regions/0/disarm", &operator).0, 200);
 
     // Revoking ends the token's streams too.

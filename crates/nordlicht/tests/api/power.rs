@@ -94,6 +94,25 @@ fn await_calm(cluster: &Cluster) -> Vec<Aggregate> {
     })
 }
 
+/// The controller's figure for the reserve moves while devices are held up. So the dispatch may be accepted first, but
+/// only if a window since `from_ms` has that much reserve.
+fn await_refusal_beyond_the_reserve(cluster: &Cluster, from_ms: u64, power_w: f64) {
+    eventually("a refusal beyond the reserve", || {
+        let output = cluster.try_run(&format!("dispatch 0 --mw {} --for-s 60", power_w / 1e6));
+        if output.status.success() {
+            cluster.run("clear-dispatch 0");
+            eventually("a window whose reserve covers the accepted dispatch", || {
+                let windows =
+                    cluster.client.windows(Scope::Regions, &[0], Window::of_ms(from_ms)..Window::NEVER);
+                windows.ok()?.iter().any(|window| window.reserve_up_w >= Some(power_w)).then_some(())
+            });
+            return None;
+        }
+        assert_eq!(output.status.code(), Some(2));
+        String::from_utf8_lossy(&output.stderr).contains("beyond the reserve").then_some(())
+    });
+}
+
 /// The saved readings are the witness: what the fleet gives is how far their sum has moved.
 #[test]
 fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeover() {
@@ -118,7 +137,7 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
     let await_refusal = |line: &str, cause: &str| {
         eventually(cause, || cluster.refused(line).contains(cause).then_some(()));
     };
-    await_refusal(&format!("dispatch 0 --mw {} --for-s 60", 1.02 * up_w / 1e6), "beyond the reserve");
+    await_refusal_beyond_the_reserve(&cluster, calm[0].window_start, 1.02 * up_w);
     assert!(cluster.refused("dispatch all --mw 0.01 --for-s 60").contains("invalid value 'all'"));
     await_refusal("dispatch 0 --mw 0.01 --for-s 5 --ramp-s 6", "doesn't fit");
     for power_w in [up_w / 5.0, -down_w / 5.0] {
