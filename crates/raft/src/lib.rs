@@ -15,6 +15,8 @@ mod record;
 #[cfg(test)]
 mod replay_tests;
 mod rpc;
+#[cfg(test)]
+mod slow_disk_tests;
 mod stamp;
 mod store;
 mod task;

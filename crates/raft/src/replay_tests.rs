@@ -32,7 +32,7 @@ fn voters(count: Index) -> Membership<Index, ()> {
     Membership::new_with_defaults(vec![(0..count).collect()], 0..count)
 }
 
-fn found(coordinators: u16) -> Command {
+pub fn found(coordinators: u16) -> Command {
     let ids = (0..coordinators).map(|index| Role::Coordinator.node(index));
     let ids = ids.chain([Role::Gateway.node(0), Role::Gateway.node(1), Role::Relay.node(0)]);
     let info = |port: u16| {
@@ -44,12 +44,12 @@ fn found(coordinators: u16) -> Command {
     Command::Found { founding: Arc::new(founding), at: AT, follows: false }
 }
 
-fn order(id: u64, order: Order) -> Command {
+pub fn order(id: u64, order: Order) -> Command {
     let precondition = Precondition { force: true, ..Precondition::default() };
     Command::Order { id, at: AT, token: 0, who: String::new(), order, precondition }
 }
 
-fn boot(coordinator: u16, boot: u64, beginning: Option<Beginning>) -> Command {
+pub fn boot(coordinator: u16, boot: u64, beginning: Option<Beginning>) -> Command {
     Command::Boot { coordinator, boot, at: AT, format: Format::V4, restored_to: None, beginning }
 }
 

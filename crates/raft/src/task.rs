@@ -23,7 +23,7 @@ use super::guard::{Bar, Guard, LogStatus, Phase, Verdict, Wait};
 use super::machine::{Machine, Snapshot};
 use super::origin::{REMEDY, file_time_us};
 use super::record::{NAME, Origin, Record};
-use super::rpc::{Answer, Call, Exchange, Network, Packet};
+use super::rpc::{Answer, Call, Exchange, Network, Packet, WRITE_TIMEOUT};
 use super::store::SET_ASIDE;
 use super::store::Store;
 use super::transfer::{Arriving, wants_snapshot};
@@ -36,8 +36,8 @@ use crate::{Start, TOGETHER};
 const STARTING: Duration = Duration::from_millis(25);
 const RUNNING: Duration = Duration::from_millis(100);
 const LOG_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long an election that is under way is left alone. It passed a pre-vote, so it most likely waits for an
-/// fsync, and each new one would queue another behind that.
+/// How long an election that is under way is left alone on a quick disk. It passed a pre-vote, so it most likely waits
+/// for an fsync, and each new one would queue another behind that.
 const BALLOT_PATIENCE: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// How often states are compared, and a file that could not be read is tried again.
@@ -219,7 +219,9 @@ impl Task {
         if vote != self.ballot.0 {
             self.ballot = (vote, Instant::now());
         }
-        let undecided = vote.is_some_and(|vote| !vote.committed) && self.ballot.1.elapsed() < BALLOT_PATIENCE;
+        // An election saves a voter's vote and then the winner's, and each can wait for a write that is under way.
+        let patience = (BALLOT_PATIENCE + 4 * self.store.time_to_save_vote()).min(2 * WRITE_TIMEOUT);
+        let undecided = vote.is_some_and(|vote| !vote.committed) && self.ballot.1.elapsed() < patience;
         // At a start, an open vote is an old one.
         self.may_vote_for(last_log) && !(undecided && self.guard.is_none())
     }

@@ -20,6 +20,7 @@ use self::writer::Writer;
 use super::file::{Contents, Ending};
 use super::origin::{Home, Provenance, REMEDY};
 use super::record::{NAME, Origin, Record};
+use super::rpc::WRITE_TIMEOUT;
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::TimeMark;
 
@@ -44,6 +45,8 @@ pub struct Inner {
     pub keep_as: Option<&'static str>,
     /// Since when a write has been under way, or failing.
     pub writing_since: Option<Instant>,
+    /// How long the last vote took to reach the disk. The longest that a write may take, while one is on its way.
+    pub time_to_save_vote: Duration,
     /// Nothing is written until the log is known to be this cluster's, and others can make good what it lacks.
     pub held: bool,
     pub closed: bool,
@@ -53,6 +56,15 @@ impl Inner {
     fn record(&mut self, record: Record) {
         record.write(&mut self.unwritten);
         self.contents.take(record);
+    }
+
+    fn needs_write(&self) -> bool {
+        self.rewrite
+            || self.compacted
+            || self.new_mark
+            || self.remove_marker
+            || !self.unwritten.is_empty()
+            || !self.waiting.is_empty()
     }
 
     fn raise_format(&mut self, format: Format) {
@@ -134,6 +146,17 @@ impl Store {
     /// For how long the disk has failed to take a write, or taken over one.
     pub fn stalled_for(&self) -> Duration {
         self.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn time_to_save_vote(&self) -> Duration {
+        self.lock().time_to_save_vote
+    }
+
+    /// Whether the writer has nothing to do.
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        let inner = self.lock();
+        inner.writing_since.is_none() && (inner.held || !inner.needs_write())
     }
 
     /// Lets the file be written, and names a log of format 1.
@@ -243,8 +266,12 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let began = tokio::time::Instant::now();
+        self.lock().time_to_save_vote = WRITE_TIMEOUT;
         self.record(Record::Vote(*vote));
-        self.flushed().await
+        let saved = self.flushed().await;
+        self.lock().time_to_save_vote = began.elapsed();
+        saved
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(

@@ -56,14 +56,7 @@ impl Writer {
         let (store, mut waiting, mut failing) = (self.store.clone(), Vec::new(), false);
         loop {
             let mut inner = store.wait_while(|inner: &mut Inner| {
-                let has_work = failing
-                    || inner.rewrite
-                    || inner.compact && self.compaction.is_none()
-                    || inner.compacted
-                    || inner.new_mark
-                    || inner.remove_marker
-                    || !inner.unwritten.is_empty()
-                    || !inner.waiting.is_empty();
+                let has_work = failing || inner.needs_write() || inner.compact && self.compaction.is_none();
                 !inner.closed && (inner.held || !has_work)
             });
             if inner.closed {
@@ -98,8 +91,8 @@ impl Writer {
             match written.and_then(|()| if remove_marker { self.remove(FORM_CLUSTER) } else { Ok(()) }) {
                 Ok(()) => {
                     failing = false;
-                    store.lock().writing_since = None;
                     waiting.drain(..).for_each(|flushed| flushed.io_completed(Ok(())));
+                    store.lock().writing_since = None;
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut failing, true) {
