@@ -43,7 +43,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (821)
+## Fixed or closed (822)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -697,6 +697,7 @@
 - [skipped-step-ends-control](bugs/skipped-step-ends-control.md): It remained of old-key-holder-keeps-region.
 - [sleeping-battery](bugs/sleeping-battery.md): A battery that showed no charge or no rating at the scan was never offered.
 - [slow-coordinators-never-start](bugs/slow-coordinators-never-start.md): Starved coordinators kept each other from starting
+- [slow-disks-elect-nobody](bugs/slow-disks-elect-nobody.md): Coordinators on slow disks never finished an election
 - [slow-disks-stop-orders](bugs/slow-disks-stop-orders.md): It came with leaders that give way, and was first put down to starved cores.
 - [slow-first-answer-hides-units](bugs/slow-first-answer-hides-units.md): A regression of the fix for two-units-one-connection.
 - [slow-meter-counts-a-fifth](bugs/slow-meter-counts-a-fifth.md): The manual listed it as a limit.

@@ -29,5 +29,24 @@ which is as much as the step that the test looks for.
 
 ## On starved cores, with 0.6
 
-At a load of 140 on 16 cores, two tests of the API failed once, and passed in two replays each. Neither is traced, and neither was changed.
+At a load of 140 on 16 cores, two tests of the API failed once, and passed in two replays each.
 `every_operation_takes_a_token_…` saw none of 70 streams turned away, probably because stalled ones gave way. `reserve_and_delivery_match_…` had a dispatch of 102% of an earlier window's reserve accepted.
+
+Both [were changed](changed-tests/0.6-stalls.md), for the causes that the code allows. Neither failure was reproduced.
+
+## Stalls of 0.3 to 0.8 s, about every 8 s
+
+These were played so, on ten cores of a machine with a load of 130 to 400.
+
+| Tests | Failed | Cause |
+|---|---|---|
+| 144 in Rust | `reserve_and_delivery_match_…`, twice of three runs | At a load of 300 the fleet never was calm for 3 s, and once never became steady. That stays: the test needs a fleet that follows |
+| 13 of the agent | One, in two runs of two, with stalls every 5 s | It judged 3 s in which devices had rightly reverted |
+| 77 of the console, with 240 feeders | One | It waited for a search's single answer to change |
+| The console with 2,400 feeders, unoptimised | Five of six on full cores, and later one of fourteen | Coverage never became whole. That cluster and its page need 3.5 cores, so CI now uses the optimised binary |
+| 51 of the Python device and the control room | None | |
+
+The agent once vanished without a line in its log, and its exit status was not kept. It did not recur. The test now names the status.
+
+The timeouts of `orders_commit_on_disks_that_have_all_but_failed` were [a bug](bugs/slow-disks-elect-nobody.md), which a stall brings out.
+`a_gateway_with_hot_feeders_is_relieved` runs on simulated clocks with a fixed seed, so no stall can fail it.

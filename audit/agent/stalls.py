@@ -23,3 +23,7 @@ class Stalls:
     def running_s(self, start: float, end: float) -> float:
         """The seconds between two monotonic times, less the stalls."""
         return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in self.spans)
+
+    def any_since(self, start: float) -> bool:
+        time.sleep(2 * STEP_S)
+        return any(until > start for _, until in self.spans)

@@ -131,8 +131,18 @@ class Agent(unittest.TestCase):
         frozen.refresh_s = 1e9
         self.addCleanup(setattr, frozen, "refresh_s", 1)
         home.wait_for_power({"rates": frozen.own_w})
-        start_ms = int(time.time()) * 1000
-        time.sleep(4)
+
+        def watch_without_a_stall() -> int | None:
+            """In a stall, devices rightly skip readings and revert."""
+            since = time.monotonic()
+            home.wait_for_power({name: RATED_W for name in ("setpoint", "mqtt")} | {"cap": 0})
+            time.sleep(2)
+            start_ms = int(time.time()) * 1000
+            time.sleep(4)
+            return None if home.stalls.any_since(since) else start_ms
+
+        wait_for("the trial", lambda: not home.cluster.get(f"/v1/devices/{home.ids['false timer']}")["following"], 40)
+        start_ms = wait_for("six seconds without a stall", watch_without_a_stall, 180)
         windows = home.cluster.pages("/v1/feeders/windows?ids=1&", "windows", start_ms, start_ms + 3000)
         saved = {name: home.readings(name, start_ms, start_ms + 3000) for name in home.plants}
         # Five meters refresh three times. One at an edge may fall on either side.
