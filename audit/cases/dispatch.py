@@ -174,7 +174,7 @@ def ramping_inverters(stage: Stage) -> Wrong | None:
     return Wrong(evidence, error) if error > 0.03 else None
 
 
-@case
+@timed_case
 def baseline_counts_as_delivered(stage: Stage) -> Wrong | None:
     """Each home's own demand goes up by 2 kW, and back a second later. Nothing is asked, and no battery moves."""
     cluster, fleet = stage.started([20])

@@ -122,7 +122,7 @@ def counted_twice_curtails_feeder(stage: Stage) -> Wrong | None:
     return Wrong(f"a feeder at 75% of its limit is curtailed to {least:.0%}", 0.75 - least) if least < 0.74 else None
 
 
-@case
+@timed_case
 def counted_short_curtails_feeder(stage: Stage) -> Wrong | None:
     """The relays don't hear each other, and neither has all devices. Then the demand rises to 150% of the limit."""
     homes = [Appliance(500) for _ in range(20)]

@@ -4,13 +4,14 @@
 
 ## Moved from CI to `audit/run`
 
-These 140 keep their limits, timing and workload. **The cost is that a commit can break one, and CI won't say so.** Only `audit/run` or `audit/cases/run --timed` does.
+These 160 keep their limits, timing and workload. **The cost is that a commit can break one, and CI won't say so.** Only `audit/run` or `audit/cases/run --timed` does.
 A star marks one that has failed in CI or under stalls. The others were moved by reading.
 
 | Its verdict rests on | Cases |
 |---|---|
 | A measured time, or a deadline of a few seconds | `carried-feeder-disagrees`, `carried-followers-hide-deaf`, `carried-frequency-hides-event`, `carried-meters-end-following`, `drops-busy-release`, `known-liars-reverse-activation`, `late-read-back`, `one-slow-battery-ends-following`, `prequalify-passes-a-dropout`\*, `ramp-starts-unclamped`, `relief-counts-as-missed`, `report-times-from-minute-means`, `restarted-node-waits-for-map`, `schedule-change-drops-control`\*, `shared-line-drops-offer`, `stale-outlasts-fault`, `ticketless-devices-make-dispatch-missed`, `weak-relief-counts-as-missed` |
 | How far a gain is learnt in 20 s | `cancelled-dispatch-never-gauged`, `relief-hides-gain`, `weak-relief-hides-a-miss`\* |
+| The power that control delivers at a set time, or its windows | `baseline-counts-as-delivered`, `counted-short-curtails-feeder`, `dark-limited-feeder-adds-response`, `move-curtails-beside-offline`, `move-curtails-beside-unacked`, `nearly-full-batteries-double-dispatch`\*, `one-claim-takes-region`\*, `outsized-park-stays-overloaded`, `replaced-devices-curtail-feeder`, `report-says-not-reached`, `restart-revives-revoked-demand`, `returned-site-counts-twice`, `returned-site-keeps-old-demand`, `revoked-devices-cut-dispatch`\*, `revoked-feeder-doubles-response`\*, `setpoint-said-clamped-is-given`, `stale-holder-curtails-feeder`, `stale-relay-curtails-feeder`, `test-runs-on-under-a-sale`\*, `tripped-inverters-block-relief` |
 | A count of readings, acks or marks in a span of seconds | `bursts-end-carrying`, `crawling-gateway-keeps-feeders`, `drops-partial-messages`, `fast-meters-take-carried-weight`\*, `full-conntrack-darkens-feeders`, `hung-up-write-ends-readings`, `loose-bursts-end-carrying`, `met-dispatch-called-missed`, `reconnect-forgets-charge`, `slow-meter-counts-a-fifth`, `slow-miss-unmarked`, `taken-connection-strands-unit`, `two-units-one-connection` |
 | Control, a lease, a meter or the nodes running unbroken | `counted-twice-curtails-feeder`, `made-up-power-counts-as-missed`, `new-coordinator-gaps-command-log`\*, `removed-controller-gaps-command-log`, `restart-taken-for-restore`\*, `silent-unit-drops-neighbour`\*, `slow-devices-throttled`\*, `slow-meters-double-dispatch`\*, `unheard-dispatch-marked-missed` |
 | A step that falls within a second | `early-reserve-calls-setpoint-clamped`\*, `stopped-fleet-looks-deaf` |
@@ -30,10 +31,10 @@ That was judged by reading. No case was played against a binary with its bug put
 |---|---|
 | The last look at who is commanded is `soon` | `cut-off-relays-keep-devices`, `failed-rotate-takes-next-step`, `lost-stop-is-shown-and-lifted`, `old-key-holder-keeps-region`, `paused-relay-hands-out-held-list`, `reload-takes-cut-secrets`, `repeated-rotation-ends-control`, `restarted-rotation-locks-fleet-out`, `rotated-fleet-never-returns`, `skipped-step-ends-control`, `unannounced-key-passes-wait` |
 | So is the look at the power that shows which order stands | `abandoned-order-undoes-later`, `held-dispatch-replaces-setpoint`, `held-setpoint-overrides-later-dispatch`, `held-setpoint-replaces-newer`, `retry-ends-its-own-setpoint`, `setpoint-judged-by-old-settings`, `stalled-station-replaces-newer`\*, `stream-lost-to-time-step` |
-| So is the look at an appliance, a mark or a page | `full-disk-trims-only-copy-in-its-site`\*, `keeps-old-rating`, `reserve-ignores-feed-in-limit`, `restore-salvages-no-unlisted-file`, `station-keeps-old-token-key`\*, `takes-solar-for-battery`, `undelivered-dispatch-not-missed`, `viewer-status-hides-limits` |
+| So is the look at an appliance, a mark or a page | `dropped-switch-is-offered-again`, `full-disk-trims-only-copy-in-its-site`\*, `keeps-old-rating`, `reserve-ignores-feed-in-limit`, `restore-salvages-no-unlisted-file`, `station-keeps-old-token-key`\*, `takes-solar-for-battery`, `undelivered-dispatch-not-missed`, `viewer-status-hides-limits` |
 | It waits until there is something to judge, and then looks once: steady power, any power, an offer, a reading, all headroom | `dispatch-point-wrong`, `few-full-stores-count-as-empty`, `ignores-power-settings`\*, `keeps-busy-answer`, `lost-reply-refuses-next-order`\*, `one-store-hides-empty-fleet`, `sleeping-battery` |
-| Only its set-up polls, or repeats a refused order | `empty-key-swallows-orders`, `erased-flash-uses-up-stamps`\*, `evidence-forgets-its-gaps`\*, `export-of-commands-does-not-wait`, `moved-device-called-revoked`\*, `prequalify-plays-too-few-sines`\*, `revoked-device-follows-on`\* (which shares that with the timed `revoked-device-stops-late`), `revoked-feeder-doubles-response`, `stale-holder-curtails-feeder`, `viewer-chart-shows-no-activation`\* |
-| It fills the disk by all devices' acks. Waiting for the slowest device let the others save 58 s in place of 33 | `small-readings-bytes-deletes-early`\* |
+| Only its set-up polls, or repeats a refused order | `empty-key-swallows-orders`, `erased-flash-uses-up-stamps`\*, `evidence-forgets-its-gaps`\*, `export-of-commands-does-not-wait`, `moved-device-called-revoked`\*, `prequalify-plays-too-few-sines`\*, `revoked-device-follows-on`\* (which shares that with the timed `revoked-device-stops-late`), `viewer-chart-shows-no-activation`\* |
+| It fills the disk by all devices' acks. Waiting for the slowest device let the others save 58 s, where under 36 are meant | `small-readings-bytes-deletes-early`\* |
 | It passes over a line of metrics that lacks its counter | `bypass-never-returns`\* |
 | It starts first, and the runner ends it after 20 minutes in place of 10. They took 6 and 8 on a busy disk | `erased-flash-uses-up-stamps`, `setpoint-retry-forgotten-early` |
 

@@ -8,7 +8,7 @@ import time
 
 from harness import Appliance
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..market import now_s, order, trading
 
 
@@ -21,7 +21,7 @@ class Strong(Appliance):
         return super().wanted_w(order) * self.strength
 
 
-@case
+@timed_case
 def report_says_not_reached(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage, appliances=[Strong(0.99 if stage.control else 1.05) for _ in range(40)])
     time.sleep(2)

@@ -5,6 +5,8 @@ In the control its switch works from the start.
 
 import time
 
+from harness import soon
+
 from ..case import Stage, Wrong, long_case, need, verdict
 from .dropped_switch_keeps_reserve import Locked
 from .home import Home
@@ -28,4 +30,5 @@ def dropped_switch_is_offered_again(stage: Stage) -> Wrong | None:
     inverter.__class__ = Inverter
     home.activate(1)
     time.sleep(12)
-    return verdict(plant.power_w < -3800, f"once it works, it gives {-plant.power_w} W. The log: {home.last_words()}")
+    gives_all = soon(lambda: plant.power_w < -3800)
+    return verdict(gives_all, f"once it works, it gives {-plant.power_w} W. The log: {home.last_words()}")

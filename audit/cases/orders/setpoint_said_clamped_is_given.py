@@ -7,11 +7,11 @@ import time
 
 from harness.api import call, ticket
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..steering import mean_given_w
 
 
-@case
+@timed_case
 def setpoint_said_clamped_is_given(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20])
     seen = []

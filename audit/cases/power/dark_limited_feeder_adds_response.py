@@ -5,12 +5,12 @@ The other must fall back to the droop's share of its headroom. In the control no
 
 import time
 
-from ..case import Stage, Wrong, case
+from ..case import Stage, Wrong, timed_case
 from ..dispatch import limit
 from .revoked_feeder_doubles_response import share_of_one_feeder
 
 
-@case
+@timed_case
 def dark_limited_feeder_adds_response(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20, 20])
     limit(cluster, 200_000 if stage.control else 5000, 1)

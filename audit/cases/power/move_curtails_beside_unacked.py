@@ -8,7 +8,7 @@ import time
 
 from harness import Deployment, Fleet, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import LIMIT_W, batteries, limit
 
 UNHEARD, MOVED = range(4), range(4, 8)
@@ -29,7 +29,7 @@ def is_left_alone(cluster: Deployment, fleet: Fleet) -> Wrong | None:
     return verdict(share > 0.78, f"17 s after the move, a feeder that wants 80% of its limit draws {share:.0%}")
 
 
-@case
+@timed_case
 def move_curtails_beside_unacked(stage: Stage) -> Wrong | None:
     """They reach their relays."""
     cluster, fleet = limited_feeder(stage)
@@ -38,7 +38,7 @@ def move_curtails_beside_unacked(stage: Stage) -> Wrong | None:
     return is_left_alone(cluster, fleet)
 
 
-@case
+@timed_case
 def move_curtails_beside_offline(stage: Stage) -> Wrong | None:
     """They are offline, and draw what they last drew."""
     cluster, fleet = limited_feeder(stage)

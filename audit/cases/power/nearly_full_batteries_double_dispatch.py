@@ -8,7 +8,7 @@ import time
 
 from harness import Appliance, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import dispatch
 
 
@@ -21,7 +21,7 @@ class NearlyFull(Appliance):
         return 9_700, 300
 
 
-@case
+@timed_case
 def nearly_full_batteries_double_dispatch(stage: Stage) -> Wrong | None:
     homes = [NearlyFull(14 if stage.control else 15) if id % 2 else Appliance() for id in range(40)]
     cluster, fleet = stage.started([40], appliances=homes)

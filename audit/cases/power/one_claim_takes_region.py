@@ -8,11 +8,11 @@ from datetime import UTC, datetime, timedelta
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import Overstating, batteries
 
 
-@case
+@timed_case
 def one_claim_takes_region(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20, 20], appliances=batteries(39))
     today = datetime.now(UTC).date()

@@ -7,12 +7,12 @@ import time
 
 from harness import Appliance, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..dispatch import limit
 from ..steering import RATED_PARK
 
 
-@case
+@timed_case
 def outsized_park_stays_overloaded(stage: Stage) -> Wrong | None:
     homes = [Appliance(3_000, 10_000, 10_000) for _ in range(19)]
     park = Appliance(-300_000, 0, 300_000, kind=3)

@@ -8,7 +8,7 @@ import time
 
 from harness import Deployment, Fleet, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import LIMIT_W, batteries, limit
 
 OLD, NEW = range(15, 20), range(100, 105)
@@ -23,7 +23,7 @@ def near_its_limit(stage: Stage) -> tuple[Deployment, Fleet]:
     return cluster, fleet
 
 
-@case
+@timed_case
 def replaced_devices_curtail_feeder(stage: Stage) -> Wrong | None:
     cluster, fleet = near_its_limit(stage)
     revoked, enrolled = [f"{it},,,revoke" for it in OLD], [f"{it},0,0,enrol" for it in NEW]

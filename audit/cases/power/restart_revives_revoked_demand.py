@@ -9,12 +9,12 @@ from signal import SIGTERM
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import LIMIT_W
 from .replaced_devices_curtail_feeder import NEW, OLD, near_its_limit
 
 
-@case
+@timed_case
 def restart_revives_revoked_demand(stage: Stage) -> Wrong | None:
     cluster, fleet = near_its_limit(stage)
     fleet.switch_off(OLD)

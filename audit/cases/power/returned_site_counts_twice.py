@@ -9,7 +9,7 @@ from signal import SIGTERM
 
 from harness import Fleet, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..steering import LIMIT_W
 from .move_hides_unseen_load import SITE, lose_unseen_site, pushed_feeder
 
@@ -22,7 +22,7 @@ def has_its_room_back(fleet: Fleet) -> Wrong | None:
     return verdict(share > 0.9, f"10 s after the site's return, the feeder is held to {share:.0%} of its limit")
 
 
-@case
+@timed_case
 def returned_site_counts_twice(stage: Stage) -> Wrong | None:
     """The relays have restarted in turn meanwhile."""
     cluster, fleet = pushed_feeder(stage)
@@ -34,7 +34,7 @@ def returned_site_counts_twice(stage: Stage) -> Wrong | None:
     return has_its_room_back(fleet)
 
 
-@case
+@timed_case
 def returned_site_keeps_old_demand(stage: Stage) -> Wrong | None:
     """It now draws 500 W."""
     cluster, fleet = pushed_feeder(stage)

@@ -8,11 +8,11 @@ import time
 
 from harness import Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..dispatch import dispatch
 
 
-@case
+@timed_case
 def revoked_devices_cut_dispatch(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([30, 30])
     dispatch(cluster, 30_000)

@@ -6,9 +6,9 @@ The others must go on giving the droop's share of their headroom. In the control
 import statistics
 import time
 
-from harness import Deployment, Fleet, Trace, soon
+from harness import Deployment, Fleet, Trace
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import limit
 
 DUE_W = 60_000 * 70 / 180
@@ -24,13 +24,13 @@ def share_of_one_feeder(cluster: Deployment, fleet: Fleet) -> Wrong | None:
     )
 
 
-@case
+@timed_case
 def revoked_feeder_doubles_response(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([20, 20])
     if stage.control:
         limit(cluster, 200_000, 1)
     fleet.set_hz(49.91)
     time.sleep(2)
-    need(soon(lambda: abs(fleet.given_w() / DUE_W - 2) < 0.2), f"at first it gives {fleet.given_w():.0f} W")
+    need(abs(fleet.given_w() / DUE_W - 2) < 0.2, f"at first it gives {fleet.given_w():.0f} W")
     cluster.enrol(list(range(20, 40)), 1, 0, "revoke")
     return share_of_one_feeder(cluster, fleet)

@@ -9,14 +9,14 @@ import time
 from harness import Appliance, Trace
 from harness.network import cut
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 
-@case
+@timed_case
 def stale_holder_curtails_feeder(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20, 40], appliances=[Appliance(3_000) for _ in range(60)])
     fleet.collect(30)
-    holder = cluster.lease_holder()
+    holder = f"controller:{cluster.get('/v1/regions/0')['controller']}"
     if not stage.control:
         cut(cluster, [holder], cluster.named("coordinator"), "ip protocol tcp")
     cluster.enrol_rows(f"{it},0,,move" for it in range(20, 40))

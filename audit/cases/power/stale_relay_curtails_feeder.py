@@ -9,10 +9,10 @@ import time
 from harness import Appliance, Trace
 from harness.network import cut
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 
-@case
+@timed_case
 def stale_relay_curtails_feeder(stage: Stage) -> Wrong | None:
     homes = [Appliance(3_000) for _ in range(80)]
     cluster, fleet = stage.started([40, 40], appliances=homes)

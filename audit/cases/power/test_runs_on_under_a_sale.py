@@ -9,11 +9,11 @@ import time
 from harness import Trace
 from harness.api import call
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from ..market import region, sell, trading
 
 
-@case
+@timed_case
 def test_runs_on_under_a_sale(stage: Stage) -> Wrong | None:
     cluster, fleet = trading(stage)
     if stage.control:

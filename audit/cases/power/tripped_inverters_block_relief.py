@@ -10,14 +10,14 @@ import time
 
 from harness import Appliance, Trace
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from ..dispatch import limit
 from .relieved_feeder import take_offline
 
 LIMIT_W, INVERTERS = 15_000, range(20, 30)
 
 
-@case
+@timed_case
 def tripped_inverters_block_relief(stage: Stage) -> Wrong | None:
     homes = [Appliance(2_500, 2_500, 0) for _ in range(20)] + [Appliance(-4_000, 0, 4_000) for _ in INVERTERS]
     cluster, fleet = stage.started([30], appliances=homes)
