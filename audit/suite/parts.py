@@ -13,6 +13,10 @@ from outsider.plans import PLANS
 
 AUDIT, WITH_ARCHIVE = ROOT / "audit", ROOT / ".ci/with-archive"
 SEEDS = range(9101, 9107)
+DRILL_CORES = {10_000: 2, 50_000: 3, 200_000: 4, 400_000: 8}
+"""By the most devices that so many cores carry. Larger fleets get 16."""
+JUDGING_MINUTES = 0.6
+"""What a plan or a drill takes beyond its faults, to start and to be judged."""
 TIMED_PARTS, TIMED_CORES, TIMED_CASE_MINUTES = 4, 4, 1
 
 
@@ -69,10 +73,12 @@ class Part:
     name: str
     cores: int
     minutes: float
-    """An estimate, by which the longest start first."""
+    """An estimate, by which the largest start first."""
     steps: Sequence[Step]
     lacks: str = ""
     """Why it can't be played."""
+    checks_safety: bool = True
+    """False for a part that mainly judges speed. Such parts wait until all others have started."""
 
 
 def python(*words: str | Path) -> list[str | Path]:
@@ -88,13 +94,13 @@ def drill(binary: Path, name: str, file: Path) -> Part:
     """The drill's own judge and `audit/check` both judge it."""
     scenario = tomllib.loads(text := file.read_text())
     devices = scenario["fleet"]["devices"]
-    cores = 2 if devices <= 10_000 else 4 if devices <= 200_000 else 16
+    cores = next((cores for most, cores in DRILL_CORES.items() if devices <= most), 16)
     words: list[str | Path] = [binary, "drill", file, "--out", "drill"]
     if "under .ci/with-archive" in text:
         words.insert(0, WITH_ARCHIVE)
     demanded = re.search(r"(?m)^# Its verdict must begin: (.*)", text)
     steps = [Step(words, beginning_with(demanded[1]))] if demanded else [Step(words, of_drill), *audits()]
-    return Part(name, cores, (scenario["duration_s"] + 45) / 60, steps)
+    return Part(name, cores, scenario["duration_s"] / 60 + JUDGING_MINUTES, steps)
 
 
 def drills(binary: Path) -> Iterator[Part]:
@@ -110,14 +116,14 @@ def plans(binary: Path) -> Iterator[Part]:
     minutes = dict(re.findall(r"(?m)^\| `([a-z-]+)`[^|]*\| ([\d.]+) \|", (AUDIT / "outsider/README.md").read_text()))
     for plan in PLANS:
         step = Step([AUDIT / "outsider/run", binary, "--plan", plan, "--keep", "."], of_plan)
-        yield Part(f"outsider/{plan}", 4, float(minutes[plan]), [step])
+        yield Part(f"outsider/{plan}", 4, float(minutes[plan]) + JUDGING_MINUTES, [step])
 
 
 def upgrades(binary: Path, old: Path | None, old_firmware: Path | None) -> Iterator[Part]:
     lacks = "" if old and old_firmware else "it needs --old and --old-firmware"
     upgrade = python(AUDIT / "upgrade", str(old), str(old_firmware), binary, "cluster")
-    yield Part("release/upgrade", 2, 20, [Step(upgrade)], lacks)
-    yield Part("release/upgrade-archived", 2, 20, [Step([WITH_ARCHIVE, *upgrade])], lacks)
+    yield Part("release/upgrade", 2, 22, [Step(upgrade)], lacks)
+    yield Part("release/upgrade-archived", 2, 22, [Step([WITH_ARCHIVE, *upgrade])], lacks)
     yield Part("release/roll", 8, 7, [Step(python(AUDIT / "roll", str(old), binary, "roll"))], lacks)
 
 
@@ -130,6 +136,14 @@ def timed_cases(binary: Path) -> Iterator[Part]:
         yield Part(f"timed/{number + 1}", TIMED_CORES, len(names) * TIMED_CASE_MINUTES / TIMED_CORES, [step])
 
 
+def named_cases(binary: Path) -> Iterator[Part]:
+    """Those that judge speed, or need an older release."""
+    for case in CASES:
+        if case.cores:
+            step = Step([AUDIT / "cases/run", binary, case.name], of_case)
+            yield Part(f"case/{case.name}", case.cores, 1.5, [step], checks_safety=False)
+
+
 def all_parts(binary: Path, old: Path | None, old_firmware: Path | None) -> list[Part]:
     deployed = python("-m", "deployed", binary, "cluster")
     return [
@@ -137,12 +151,8 @@ def all_parts(binary: Path, old: Path | None, old_firmware: Path | None) -> list
         *drills(binary),
         *upgrades(binary, old, old_firmware),
         *timed_cases(binary),
-        *(
-            Part(f"case/{case.name}", case.cores, 2, [Step([AUDIT / "cases/run", binary, case.name], of_case)])
-            for case in CASES
-            if case.cores
-        ),
+        *named_cases(binary),
         Part("clients/up", 4, 2, [Step(python("-m", "clients", binary, "cluster"))]),
-        Part("clients/owners", 4, 4, [Step(deployed), Step([*deployed, "--self-test"])]),
-        Part("planted", 8, 15, [Step(python(ROOT / "planted/run"))]),
+        Part("clients/owners", 3, 5, [Step(deployed), Step([*deployed, "--self-test"])]),
+        Part("planted", 6, 20, [Step(python(ROOT / "planted/run"))]),
     ]

@@ -79,13 +79,16 @@ def play(part: Part, cores: list[int], out: Path) -> Result:
 
 
 def play_all(parts: list[Part], free: list[int], out: Path, minutes: float) -> Iterator[Result]:
-    """Starts the longest part that fits the free cores and the minutes that are left, until none does."""
-    waiting, end = sorted(parts, key=lambda part: -part.minutes), time.monotonic() + minutes * 60
+    """Starts the largest part that fits the free cores and the minutes that are left, those that check safety first."""
+    waiting = [part for part in parts if part.cores <= len(free)]
+    waiting.sort(key=lambda part: (not part.checks_safety, -part.minutes * part.cores))
+    end = time.monotonic() + minutes * 60
     running: dict[Future[Result], list[int]] = {}
     with ThreadPoolExecutor(len(free)) as pool:
         while True:
+            waiting = [part for part in waiting if time.monotonic() + part.minutes * 60 <= end]
             for part in list(waiting):
-                if part.cores <= len(free) and time.monotonic() + part.minutes * 60 <= end:
+                if part.cores <= len(free) and part.checks_safety == waiting[0].checks_safety:
                     cores, free = free[: part.cores], free[part.cores :]
                     running[pool.submit(play, part, cores, out)] = cores
                     waiting.remove(part)
