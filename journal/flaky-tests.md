@@ -41,10 +41,11 @@ These were played so, on ten cores of a machine with a load of 130 to 400.
 | Tests | Failed | Cause |
 |---|---|---|
 | 144 in Rust | `reserve_and_delivery_match_…`, twice of three runs | At a load of 300 the fleet never was calm for 3 s, and once never became steady. That stays: the test needs a fleet that follows |
+| The unit tests of 35 binaries, with stalls every 0.7 s | `a_snapshot_that_is_slower_…`, in three runs of three | A new leader rightly sent its own snapshot. Allowing one transfer for each leader still failed 3 runs of 16. As it is now, 0 of 32 |
 | 13 of the agent | One, in two runs of two, with stalls every 5 s | It judged 3 s in which devices had rightly reverted |
 | 77 of the console, with 240 feeders | One | It waited for a search's single answer to change |
-| The console with 2,400 feeders, unoptimised | Five of six on full cores, and later one of fourteen | Coverage never became whole. That cluster and its page need 3.5 cores, so CI now uses the optimised binary |
-| 51 of the Python device and the control room | None | |
+| The console with 2,400 feeders, unoptimised | Five of six on full cores, and later one of fourteen | Coverage never became whole. That cluster and its page need 3.5 cores, so CI now uses an optimised binary. With a release build all 77 passed |
+| The stages `clients` and `audit` | None | |
 
 The agent once vanished without a line in its log, and its exit status was not kept. It did not recur. The test now names the status.
 

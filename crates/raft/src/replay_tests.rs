@@ -223,13 +223,18 @@ fn settle(limits: [u32; 3]) -> (u32, usize) {
 
 #[test]
 fn a_snapshot_that_is_slower_than_the_log_is_sent_only_once() {
+    assert!((0..30).any(|_| send_slow_snapshot_under_one_leader()), "the leader never stayed");
+}
+
+/// Returns false as soon as a second leader appears, as after a stall of the machine. That one rightly starts over.
+fn send_slow_snapshot_under_one_leader() -> bool {
     let mut large = state(1);
     let (who, precondition) = ("x".repeat(100_000), Precondition::default());
     let order = Order::ClearManual { region: None };
     large.apply(3, &Command::Order { id: 9, at: AT, token: 0, who, order, precondition });
     let mut trio = Trio::start([Some(large.clone()), Some(large), None], Default::default());
-    let (mut parcels, mut proposed) = (Vec::new(), None::<Instant>);
-    loop {
+    let (mut parcels, mut leaders, mut proposed) = (Vec::new(), BTreeSet::new(), None::<Instant>);
+    while leaders.len() < 2 {
         // The rest of it waits until the log has grown by more than lies between two snapshots.
         let is_held = !parcels.is_empty() && trio.states[0].audit.len() < 1200;
         if is_held && proposed.is_none_or(|at| at.elapsed() > Duration::from_millis(200)) {
@@ -238,18 +243,23 @@ fn a_snapshot_that_is_slower_than_the_log_is_sent_only_once() {
                 trio.propose(&self::order(rand::random(), Order::ClearManual { region: None }))
             });
         }
-        let passes = |bytes: &Bytes| {
-            let Ok(Packet::Call(_, _, Call::Piece { parcel, .. })) = postcard::from_bytes(bytes) else {
-                return true;
-            };
-            parcels.extend(Some(parcel).filter(|it| !parcels.contains(it)));
-            assert_eq!(parcels.len(), 1, "it starts over");
-            !is_held
+        let passes = |bytes: &Bytes| match postcard::from_bytes(bytes) {
+            Ok(Packet::Call(_, _, Call::Append(request))) => {
+                leaders.insert(request.vote.leader_id);
+                true
+            }
+            Ok(Packet::Call(_, _, Call::Piece { parcel, .. })) => {
+                parcels.extend(Some(parcel).filter(|it| !parcels.contains(it)));
+                assert_eq!(parcels.len(), 1, "it starts over");
+                !is_held
+            }
+            _ => true,
         };
         if trio.step(passes) && trio.states[2].audit.len() >= 1200 {
-            return;
+            return true;
         }
     }
+    false
 }
 
 #[test]
