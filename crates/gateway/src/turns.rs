@@ -16,6 +16,8 @@ const LONGEST_UNREAD: Duration = Duration::from_millis(6);
 const SLICE: Duration = Duration::from_micros(500);
 /// The socket gets no more than this, so that a stall of the thread is not followed by one of its heartbeats.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
+/// A tick that took longer may have been paused, and the next one's heartbeat must not wait as long again.
+const LONGEST_BETWEEN_TICKS: Duration = Duration::from_millis(200);
 /// A thread that sleeps for longer has been denied a core, and has not been idle.
 const LONGEST_REST: Duration = Duration::from_millis(75);
 /// Messages that have queued get at least this long before the next commit. A gateway that began new commits first
@@ -129,7 +131,8 @@ impl Turns {
         if now >= self.ticks_at {
             host.tick(gateway, now);
             let took = host.now().since(now);
-            self.ticks_at = if took > LONGEST_SLICE { now + 2 * took } else { now };
+            self.ticks_at =
+                if took > LONGEST_SLICE { now + took + took.min(LONGEST_BETWEEN_TICKS) } else { now };
         }
 
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
@@ -223,6 +226,8 @@ mod tests {
     struct Swamped {
         received_us: u64,
         ticked_us: u64,
+        /// The process stands still for so long in its first tick.
+        pause_us: u64,
     }
 
     impl Host for Swamped {
@@ -240,7 +245,7 @@ mod tests {
         }
 
         fn tick(&mut self, _: &mut Gateway, _: Mono) {
-            self.ticked_us += 200_000;
+            self.ticked_us += 200_000 + std::mem::take(&mut self.pause_us);
         }
 
         fn step(&mut self, _: &mut Gateway, _: Step, _: Mono) -> bool {
@@ -248,15 +253,26 @@ mod tests {
         }
     }
 
-    #[test]
-    fn beats_that_outlast_their_period_leave_other_work_half_of_the_time() {
+    fn run(mut host: Swamped, until: Mono) -> Swamped {
         let (me, master) = (nordlicht_core::Role::Gateway.node(0), nordlicht_wire::MasterKey([7; 32]));
         let mut gateway = Gateway::new(me, Vec::new(), master, 0, Default::default(), Default::default());
-        let (mut turns, mut host) = (Turns::default(), Swamped::default());
-        while host.now() < Mono(4_000_000) {
+        let mut turns = Turns::default();
+        while host.now() < until {
             turns.take(&mut gateway, &mut host);
         }
+        host
+    }
+
+    #[test]
+    fn beats_that_outlast_their_period_leave_other_work_half_of_the_time() {
+        let host = run(Swamped::default(), Mono(4_000_000));
         assert_eq!(host.received_us, host.ticked_us);
+    }
+
+    #[test]
+    fn a_pause_within_a_tick_does_not_put_off_the_next_one_for_as_long() {
+        let host = run(Swamped { pause_us: 10_000_000, ..Swamped::default() }, Mono(10_500_000));
+        assert_eq!(host.ticked_us, 10_400_000, "a second tick follows within 0.3 s");
     }
 
     #[test]
