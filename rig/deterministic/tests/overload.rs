@@ -39,13 +39,12 @@ fn a_lost_gateways_feeders_move_at_once_and_only_once() {
 
 #[test]
 fn heirs_that_a_loss_leaves_at_85_percent_ack_live_readings_and_drain() {
-    for (gateways, percent) in [(3, 57), (4, 64)] {
-        let recovery = play(Trouble::Loss(1), gateways, percent, 15);
-        assert!(
-            recovery.acks_live_readings() && recovery.comes_to_rest() && recovery.backlog_percent == 0,
-            "{recovery}"
-        );
-    }
+    recovers(Trouble::Loss(1), 3, 57, 15);
+    let recovery = play(Trouble::Loss(1), 4, 64, 15);
+    assert!(
+        recovery.acks_live_readings() && recovery.comes_to_rest() && recovery.backlog_percent == 0,
+        "{recovery}"
+    );
 }
 
 #[test]
@@ -90,7 +89,6 @@ fn a_rolling_restart_moves_each_feeder_away_and_back() {
 #[ignore = "known issue"]
 fn known_worst_day_collapses() {
     let rows = [
-        (Trouble::Loss(1), 3, 57, 15, [3, 12]),
         (Trouble::Loss(1), 4, 64, 25, [3, 15]),
         (Trouble::RollingRestart, 3, 45, 22, [3, 5]),
         (Trouble::RollingRestart, 6, 70, 25, [4, 12]),
