@@ -50,6 +50,23 @@ def old_cost(folder: Path, drained_s: float) -> float | None:
     return more_time / more_readings if more_readings > 0.05 else None
 
 
+def backlog_taken_s(folder: Path) -> float:
+    """From the last fault until old readings are under 1% of those that the gateways take, to within two seconds.
+
+    The judge's drain also counts a reading that its link has lost twice, and a large fleet nearly always has one.
+    """
+    run = json.loads((folder / "record/run.json").read_text())
+    zero = run["hosts"][run["host"]]["zero_us"]
+    over = max(((it["until_us"] or it["at_us"]) - zero) / 1e6 for it in run["faults"])
+    counts: dict[str, Points] = {name: defaultdict(list) for name in ("backlog", "readings")}
+    for line in map(json.loads, (folder / "logs/gateways.jsonl").read_text().splitlines()):
+        for name, points in counts.items():
+            points[line["node"]].append((line["t_s"], line["counters"].get(f"gateway_{name}_accepted", 0)))
+    halves = (over + it / 2 for it in range(int(2 * (run["duration_s"] - over))))
+    busy = (at for at in halves if 100 * rate(counts["backlog"], at, at + 0.5) > rate(counts["readings"], at, at + 0.5))
+    return float(max((at + 0.5 for at in busy), default=over) - over)
+
+
 def late_feeders(folder: Path) -> int:
     """Those with a window in which a tenth of the readings were acked late or never. The last second is left out."""
     run = json.loads((folder / "record/run.json").read_text())
