@@ -2,7 +2,7 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (20)
+## Open (21)
 
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [false-headroom-delays-full-order](bugs/false-headroom-delays-full-order.md): all batteries of a pushed feeder are empty, and claim 3 kW each.
@@ -11,6 +11,7 @@
 - [loss-keeps-neighbour-unfinal](bugs/loss-keeps-neighbour-unfinal.md): one feeder loses both logs.
 - [lost-registers-count-twice](bugs/lost-registers-count-twice.md): The seeded test of the census once demanded the exact sum 4 s after its faults, and then allowed 31 s.
 - [marks-follow-unwitnessed-blackout](bugs/marks-follow-unwitnessed-blackout.md): Every server returns from a power cut with its wall clock an hour ahead, 5 s before any device.
+- [marks-wait-for-refill](bugs/marks-wait-for-refill.md): after a busy gateway's death, its feeders' last windows stay `stale` for longer than the 3 s that the judge allows.
 - [overload-ends-late-rarely](bugs/overload-ends-late-rarely.md): an overload is to end 2 s after the loads show it.
 - [resting-members-slow-steps](bugs/resting-members-slow-steps.md): while most of a large region's members rest, four hard cases take longer to a command than their tests once allowed.
 - [several-returned-logs-stay-marked](bugs/several-returned-logs-stay-marked.md): The fix of returned-readings-stay-marked leaves it.
@@ -43,7 +44,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (822)
+## Fixed or closed (823)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -464,6 +465,7 @@
 - [pair-in-one-site-by-choice](bugs/pair-in-one-site-by-choice.md): two disks were full for 1.5 s, one after the other.
 - [parted-relays-halve-feeder](bugs/parted-relays-halve-feeder.md): The manual listed it as a limit.
 - [partial-median-shown-as-whole](bugs/partial-median-shown-as-whole.md): A remainder of quick-minority-moves-median.
+- [pause-in-tick-drops-gateway](bugs/pause-in-tick-drops-gateway.md): Release 0.5.1 has the same code.
 - [pause-overloads-gateways](bugs/pause-overloads-gateways.md): Gateways with many feeders stayed overloaded after a pause
 - [paused-relay-hands-out-held-list](bugs/paused-relay-hands-out-held-list.md): It remains of skipped-step-ends-control.
 - [power-cut-forgets-offline-demand](bugs/power-cut-forgets-offline-demand.md): relief holds 30 batteries at their feeder's limit.

@@ -1,6 +1,7 @@
 """Bugs that have shown only in drills at full size."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -25,16 +26,30 @@ def step_of_seconds(report: Json, _out: Path) -> Wrong | None:
     return Wrong(f"a step took {seconds:.1f} s", seconds) if seconds > 1 else None
 
 
+def on_busy_gateways(stage: Stage, name: str) -> Json:
+    """The report of one of drills/overload."""
+    folder = ROOT / "drills/overload"
+    subprocess.run([sys.executable, folder / "play", stage.binary, stage.folder, folder / f"{name}.toml"])
+    if not (path := stage.folder / name / "report.json").exists() or (report := json.loads(path.read_text()))["void"]:
+        raise NoVerdict("the drill was void, or was not played to its end")
+    return dict(report)
+
+
 def slow_drain(stage: Stage) -> Wrong | None:
     """At a load of 0.7, the backlog of a pause of 10 s must drain in about three times that."""
-    folder = ROOT / "drills/overload"
-    subprocess.run([sys.executable, folder / "play", stage.binary, stage.folder, folder / "pause.toml"])
-    if not (path := stage.folder / "pause/report.json").exists() or (report := json.loads(path.read_text()))["void"]:
-        raise NoVerdict("the drill was void, or was not played to its end")
+    report = on_busy_gateways(stage, "pause")
     if not report["safe"]:
         return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
     seconds = float(report["backlog_drain_s"])
     return Wrong(f"the backlog took {seconds} s to drain", seconds) if seconds > 32 else None
+
+
+def marked_for_long(stage: Stage) -> Wrong | None:
+    """No answer may be stale over 3 s after a busy gateway's death."""
+    if not (report := on_busy_gateways(stage, "loss"))["safe"]:
+        return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
+    found = re.search("needlessly stale answers.*", (stage.folder / "loss.log").read_text())
+    return Wrong(found[0]) if found else None
 
 
 def on_narrow_links(name: str) -> Case:
@@ -56,6 +71,7 @@ CASES += [
     on_narrow_links("acks-late"),
     on_narrow_links("blackout"),
     Case("worst-day-collapses", "pause-at-70-percent", slow_drain, cores=10),
+    Case("marks-wait-for-refill", "marks-wait-for-refill", marked_for_long, cores=10),
     drill("heatwave-fails-now-and-then", "drills/heatwave.toml", heatwave, cores=24),
     drill("split-leaves-readings-unacked", "drills/site-split.toml", unacked, cores=30),
     drill("storm-long-on-one-copy", "audit/cases/drills/storm-small-and-late.toml", long_on_one_copy, cores=1),
