@@ -30,7 +30,7 @@ use crate::disk::sealed::Outcome;
 const QUERY_PAGE_BYTES: usize = 2 << 20;
 /// Read for a page of one seat, of which little is sent.
 const SEAT_PAGE_BYTES: usize = 16 << 20;
-pub(crate) const REPAIR_PAGE_BYTES: usize = 256 << 10;
+const REPAIR_PAGE_BYTES: usize = 256 << 10;
 const MOST_PIECE_BYTES: u32 = 4 << 20;
 
 /// All that a gateway has on its disk, for any thread to read.

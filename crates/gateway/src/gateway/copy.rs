@@ -241,7 +241,6 @@ impl Gateway {
         (blocks, left_out): (Vec<Bytes>, Vec<(FeederId, u32)>),
         next: Option<u64>,
     ) {
-        self.fetcher.on_carried(now, source, blocks.iter().map(Bytes::len).sum());
         let blocks = parse(blocks).filter(|blocks| blocks.iter().all(|block| self.has_roster_for(block)));
         let Some(saved) = blocks.and_then(|blocks| self.save_blocks(now, source, blocks, true)) else {
             return;

@@ -1,7 +1,7 @@
 //! Fetches the unsealed readings that another gateway holds and this one lacks, newest first.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,15 +11,11 @@ use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, Window};
 
-use crate::disk::REPAIR_PAGE_BYTES;
-
 /// Beyond this, wants are dropped. Whatever found them finds them again.
 const MOST_WANTS: usize = 100_000;
 const MOST_ABSORBED: usize = 200_000;
-/// Pages that may always be awaited from one source. Commits share their stream, so few may queue ahead of one.
+/// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
 const PAGES_IN_FLIGHT: usize = 4;
-/// A quicker source may be asked for as much as has come from it in this time. So that is how long a commit may queue.
-const CARRIED_IN: Duration = Duration::from_millis(40);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A query that names so many blocks takes no more feeders.
 const MOST_HELD: usize = 2048;
@@ -63,8 +59,6 @@ pub struct Fetcher {
     /// Offered spans that were fetched whole, with their sources. They may still differ from ours, which can hold more.
     absorbed: BTreeSet<(u16, SpanMark)>,
     given_up: BTreeSet<FeederId>,
-    /// The pages of the last [`CARRIED_IN`]: when each came, from where, and its bytes.
-    carried: VecDeque<(Mono, u16, usize)>,
 }
 
 impl Fetcher {
@@ -75,7 +69,6 @@ impl Fetcher {
             fetches: BTreeMap::new(),
             absorbed: BTreeSet::new(),
             given_up: BTreeSet::new(),
-            carried: VecDeque::new(),
         }
     }
 
@@ -139,7 +132,6 @@ impl Fetcher {
 
     /// Asks until so many `pages` are in flight, for the newest readings first. A source that doesn't answer loses its wants.
     pub fn ask<'a>(&mut self, now: Mono, pages: usize, held: impl Held<'a>, out: &mut Outbox) {
-        self.forget_carried(now);
         let given_up = std::mem::take(&mut self.given_up);
         if !given_up.is_empty() {
             self.wants.retain(|key, want| want.offered.is_some() || !given_up.contains(&key.feeder));
@@ -170,19 +162,7 @@ impl Fetcher {
     }
 
     fn may_ask(&self, source: u16) -> bool {
-        let carried: usize = self.carried.iter().filter(|it| it.1 == source).map(|it| it.2).sum();
-        let awaited = self.fetches.values().filter(|it| it.source == source && it.next.is_none()).count();
-        awaited < PAGES_IN_FLIGHT.max(carried / REPAIR_PAGE_BYTES)
-    }
-
-    /// A page of so many `bytes` has come.
-    pub fn on_carried(&mut self, now: Mono, source: u16, bytes: usize) {
-        self.forget_carried(now);
-        self.carried.push_back((now, source, bytes));
-    }
-
-    fn forget_carried(&mut self, now: Mono) {
-        while self.carried.pop_front_if(|(at, ..)| now.since(*at) > CARRIED_IN).is_some() {}
+        self.fetches.values().filter(|it| it.source == source && it.next.is_none()).count() < PAGES_IN_FLIGHT
     }
 
     /// Of the sources that may be asked for more.
@@ -330,18 +310,6 @@ mod tests {
             fetcher.ask(Mono(1000 * ms), 1, |_, _| &[], out);
             assert_eq!(asked(out), Vec::from_iter(expected));
         }
-    }
-
-    #[test]
-    fn a_source_is_asked_for_as_many_pages_as_its_link_has_just_carried() {
-        let pages = [(3, 10), (3, 100), (2, 10)].map(|(carrier, ms_later)| {
-            let (mut fetcher, out) = (Fetcher::new(0), &mut Outbox::default());
-            (0..20).for_each(|span| fetcher.want_window(3, 4, Span(span).windows().start));
-            (0..12).for_each(|_| fetcher.on_carried(Mono(0), carrier, REPAIR_PAGE_BYTES));
-            fetcher.ask(Mono(1000 * ms_later), 16, |_, _| &[], out);
-            asked(out).len()
-        });
-        assert_eq!(pages, [12, 4, 4]);
     }
 
     #[test]
