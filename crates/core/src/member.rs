@@ -71,7 +71,6 @@ pub struct Member {
     next_echo: Mono,
     next_report: Mono,
     next_counters: Mono,
-    is_upgraded: bool,
     left: bool,
 }
 
@@ -89,7 +88,7 @@ impl Member {
             waiting: None,
             saved_until: None,
             last_saved: Witnesses::default(),
-            fetcher: Fetcher::new(me, boot),
+            fetcher: Fetcher::new(me),
             folder: needs_committing(me.role).then(OwnFolder::default),
             warning: None,
             awake_since: Mono(0),
@@ -97,7 +96,6 @@ impl Member {
             next_echo: Mono(0),
             next_report: Mono(0),
             next_counters: Mono(0),
-            is_upgraded: false,
             left: false,
         }
     }
@@ -135,7 +133,6 @@ impl Member {
             MemberMessage::TentativeEcho(echo) if echo.boot == self.boot => {
                 self.on_echo(now, from, echo, true, out)
             }
-            MemberMessage::Upgraded => return self.is_upgraded = true,
             MemberMessage::FolderVerdict { node, boot, verdict } if (node, boot) == (self.me, self.boot) => {
                 return self.folder.iter_mut().for_each(|folder| folder.verdict = Some(verdict.clone()));
             }
@@ -218,12 +215,7 @@ impl Member {
         self.clock.is_sure()
     }
 
-    /// See [`MemberMessage::Upgraded`].
-    pub fn is_upgraded(&self) -> bool {
-        self.is_upgraded
-    }
-
-    /// Whether no coordinator, aggregator or gateway has an earlier one any more, or can go back to it.
+    /// Whether every coordinator, aggregator and gateway runs release 0.6 or later, and none can go back.
     pub fn runs_release_0_6(&self) -> bool {
         self.map().is_some_and(|map| map.settings.safeguards.are_logged())
     }

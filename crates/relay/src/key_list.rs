@@ -20,7 +20,7 @@ impl OwnList {
         self.learn(|listed| *listed == key);
     }
 
-    /// Controllers of 0.5.0 name no key.
+    /// A command shows its controller's key too, and comes sooner after a restart than the controller's report.
     pub fn on_command(&mut self, signed: &[u8]) {
         self.learn(|listed| {
             VerifyingKey::from_bytes(listed)

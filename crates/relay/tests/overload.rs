@@ -301,7 +301,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
                 relay.dispatch.push(
                     Mono(now.0),
                     renewal.clone(),
-                    Purpose::Renewal { turn: ms % 2 == 0 },
+                    Purpose::RENEWAL,
                     &[],
                 );
             }

@@ -348,8 +348,8 @@ fn next(dispatch: &mut Dispatch, ms: u64) -> Option<(u64, u16)> {
 #[test]
 fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
     let mut dispatch = dispatch();
-    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Renewal { turn: true }, &[]);
-    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::Renewal { turn: true }, &[]);
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::RENEWAL, &[]);
+    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::RENEWAL, &[]);
     assert_eq!(next(&mut dispatch, 0), Some((1, 0)));
     dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change, &[]);
     let sent: Vec<u64> = (1..).map_while(|ms| next(&mut dispatch, ms)).map(|(seq, _)| seq).collect();

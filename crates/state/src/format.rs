@@ -57,8 +57,8 @@ pub struct Additions {
     /// The public addresses that a restore has taken relays from. They may still run there.
     pub former_relays: Vec<SocketAddr>,
     pub seams: Seams,
-    /// Blocks may have carried readings.
-    pub readers_upgraded: bool,
+    /// Not read. It stays because replicas compare their snapshots with those of release 0.5.1.
+    pub(super) readers_upgraded: bool,
     /// The figures of dispatches, and of streamed setpoints.
     pub(super) told: [Outcomes; 2],
     /// Since format 6.

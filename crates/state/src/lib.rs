@@ -172,7 +172,7 @@ pub enum Command {
     },
     /// Only in entries of format 5.
     UndoneSeatings(Arc<Seatings>),
-    /// Every gateway and aggregator has left release 0.5.0. Since format 5.
+    /// Only release 0.5.1 writes it.
     ReadersUpgraded,
     /// Remembers what the sender of an order is told, unless this id has an outcome. Since format 5.
     Tell {

@@ -125,7 +125,7 @@ impl RegionView {
         })
     }
 
-    /// A controller of release 0.5.0 tells only its reserve.
+    /// What the controller counted at that time. If it has not told that lately, its reserve stands in.
     fn reach(&self, window: Window) -> Reach {
         let told = self.turnouts.reach.range(window.minus(HOLD_WINDOWS)..=window).next_back();
         told.map_or_else(|| Reach { counted: self.standing.capacity().reserve, relief_w: 0 }, |(_, it)| *it)

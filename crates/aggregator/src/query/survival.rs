@@ -84,7 +84,7 @@ impl<F: Fn(NodeId) -> bool> Rest<'_, F> {
     pub fn keeps_a_pair(&self) -> bool {
         let Self { view, .. } = self;
         let hears = |one, other: NodeId| {
-            // A gateway of 0.5.0 greets nobody, and names no peers.
+            // A report that names no neighbours says nothing against them.
             let greets = |node| view.report(node).is_some_and(|it| !it.peers.is_empty());
             let is_greeted = view.report(one).is_some_and(|it| it.peers.contains(&(other.index, true)));
             let is_answered = |it: &GatewayReport| !it.unreachable.contains(&other);

@@ -11,7 +11,7 @@ use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
 use nordlicht_core::settings::Dispatch;
-use nordlicht_core::{ClusterMap, Mono, NodeId, Roster, Settings};
+use nordlicht_core::{ClusterMap, Mono, NodeId, Role, Roster, Settings};
 
 use crate::recovery::shown::LEAP;
 
@@ -58,7 +58,6 @@ impl Maps {
         now: Mono,
         (node, boot): (NodeId, Option<u64>),
         held: Option<MapId>,
-        amends: bool,
     ) -> Option<MemberMessage> {
         let (sent, newest) = (self.sent_whole.get(&node), self.latest.back()?);
         let base = self.latest.iter().chain(sent.map(|it| &it.0)).find(|old| Some(old.id) == held);
@@ -67,7 +66,8 @@ impl Maps {
         }
         let mut update = Box::new(MapUpdate::between(base, newest, node.role));
         let safeguards = Trailer(update.safeguards.take());
-        let answer = match amends.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
+        let has_schedules = matches!(node.role, Role::Controller | Role::Aggregator);
+        let answer = match has_schedules.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
             Some(amendments) => MemberMessage::AmendedMap(update, amendments, safeguards),
             None => MemberMessage::Map(update, safeguards),
         };
@@ -127,7 +127,7 @@ pub fn of_roster(roster: &Roster, question: RosterQuestion) -> RosterAnswer {
 #[cfg(test)]
 mod tests {
     use nordlicht_core::member::Member;
-    use nordlicht_core::{Message, Outbox, Placement, Role};
+    use nordlicht_core::{Message, Outbox, Placement};
 
     use super::*;
 
@@ -154,7 +154,7 @@ mod tests {
             for (to, message) in out.0.drain(..) {
                 if let Message::Member(MemberMessage::FetchMap { held }) = message
                     && let Some(answer) =
-                        coordinators[usize::from(to.index)].update(now, (node, None), held, true)
+                        coordinators[usize::from(to.index)].update(now, (node, None), held)
                 {
                     let bits = 8 * postcard::to_stdvec(&answer).unwrap().len() as u64;
                     link.push_back((Mono(link.back().map_or(now, |it| it.0).0 + bits), to, answer));
@@ -163,7 +163,7 @@ mod tests {
         }
         assert_eq!(member.map().unwrap().version, 499);
         let gets_whole =
-            |boot| coordinators[0].update(Mono(9_000_000), (node, Some(boot)), None, true).is_some();
+            |boot| coordinators[0].update(Mono(9_000_000), (node, Some(boot)), None).is_some();
         assert_eq!([2, 2, 3].map(gets_whole), [true, false, true], "only a restart lifts the bar");
     }
 }

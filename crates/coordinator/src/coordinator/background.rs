@@ -23,8 +23,6 @@ pub enum Job {
         to: NodeId,
         boot: Option<u64>,
         held: Option<MapId>,
-        /// The node takes a schedule's changed quarters in place of all.
-        amends: bool,
     },
     Answer {
         to: NodeId,
@@ -92,8 +90,8 @@ impl Background for Worker {
         match job {
             Job::Plan(input) => self.planner.take(now, input, out, proposals),
             Job::KeepMap(state) => state.cluster.iter().for_each(|it| self.maps.keep(&it.map, &it.roster)),
-            Job::SendMap { to, boot, held, amends } => {
-                if let Some(update) = self.maps.update(now, (to, boot), held, amends) {
+            Job::SendMap { to, boot, held } => {
+                if let Some(update) = self.maps.update(now, (to, boot), held) {
                     out.send(to, Message::Member(update));
                 }
             }

@@ -96,14 +96,12 @@ impl<B: Background> Coordinator<B> {
                 out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
             }
             (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
-                let amends = self.liveness.takes_amendments(from);
                 self.run(
                     now,
-                    Job::SendMap { to: from, boot: self.liveness.last_boot(from), held, amends },
+                    Job::SendMap { to: from, boot: self.liveness.last_boot(from), held },
                     out,
                 )
             }
-            (MemberMessage::TakesAmendments { boot }, _) => self.liveness.on_takes_amendments(from, boot),
             (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
                 if version <= roster.version =>
             {
@@ -165,7 +163,7 @@ impl<B: Background> Coordinator<B> {
         if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
             enrolment::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
         }
-        if to.role == Role::Gateway && self.state.additions.readers_upgraded {
+        if to.role == Role::Gateway && self.state.format < Format::V6 {
             out.send(to, Message::Member(MemberMessage::Upgraded));
         }
         let stamp = Stamp { boot: self.boot, clock: now };

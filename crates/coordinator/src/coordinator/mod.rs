@@ -117,7 +117,7 @@ pub struct Coordinator<B = Worker> {
     promised: Promised,
     timekeeper: Timekeeper,
     liveness: Liveness,
-    /// As each node has last reported it. Those of 0.5.0 tell coordinators none.
+    /// The release that each node has last reported.
     releases: HashMap<NodeId, [u16; 3]>,
     claims: Claims,
     partings: Partings,

@@ -144,9 +144,23 @@ fn the_new_rules_wait_until_every_node_that_stores_data_runs_and_knows_them() {
     }
     world.run(2000);
     assert_eq!(world.state.format, Format::NEWEST);
-    assert!(world.members[&Role::Gateway.node(0)].is_upgraded());
+    assert!(world.members[&Role::Gateway.node(0)].runs_release_0_6());
     let snapshot = world.state.encode(Vec::new());
     assert_eq!(State::decode(&snapshot).unwrap().encode(Vec::new()), snapshot);
+}
+
+#[test]
+fn gateways_are_told_to_take_carried_readings_while_one_may_be_of_0_5_1() {
+    let mut world = two_upgraded(None);
+    let is_told = |world: &mut World| {
+        world.told_to_take_carried.clear();
+        world.run(1000);
+        world.told_to_take_carried.contains(&Role::Gateway.node(0))
+    };
+    assert!(is_told(&mut world));
+    world.boot(Role::Coordinator.node(2));
+    world.run(3000);
+    assert_eq!((world.state.format, is_told(&mut world)), (Format::V6, false));
 }
 
 #[test]
@@ -193,12 +207,12 @@ fn no_restart_undoes_the_upgrade_though_a_gateway_stays_away() {
     let (gateway, absent) = (Role::Gateway.node(0), Role::Gateway.node(1));
     world.boot(Role::Coordinator.node(2));
     world.run(3000);
-    assert!(world.members[&gateway].is_upgraded());
+    assert!(world.members[&gateway].runs_release_0_6());
 
     founding.nodes.keys().for_each(|node| world.kill(*node));
     founding.nodes.keys().filter(|it| **it != absent).for_each(|node| world.boot(*node));
     world.run(8000);
-    assert!(world.members[&gateway].is_upgraded());
+    assert!(world.members[&gateway].runs_release_0_6());
 }
 
 #[test]

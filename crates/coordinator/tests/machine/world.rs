@@ -86,6 +86,8 @@ pub struct World {
     pub lagging: BTreeSet<u16>,
     /// Nodes that pass for the release before this one.
     pub outdated: BTreeSet<NodeId>,
+    /// The gateways that have been sent [`MemberMessage::Upgraded`].
+    pub told_to_take_carried: BTreeSet<NodeId>,
     /// Whether aggregators send reports, which name their release.
     pub aggregators_report: bool,
     /// All that aggregators have been told of requests.
@@ -138,6 +140,7 @@ impl World {
             cut_off: BTreeSet::new(),
             lagging: BTreeSet::new(),
             outdated: BTreeSet::new(),
+            told_to_take_carried: BTreeSet::new(),
             aggregators_report: false,
             replies: Vec::new(),
             saved_versions: BTreeMap::new(),
@@ -392,6 +395,7 @@ impl World {
                 Message::Member(MemberMessage::Report(report)) if self.outdated.contains(&from) => {
                     report.version = [0, 5, 1];
                 }
+                Message::Member(MemberMessage::Upgraded) => _ = self.told_to_take_carried.insert(to),
                 _ => {}
             }
             let (now, mut replies) = (Mono(self.now), Outbox::default());

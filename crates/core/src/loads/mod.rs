@@ -19,7 +19,7 @@ use crate::{ClusterTime, Message, NodeId, Outbox};
 /// For each node, its regions in rising order.
 pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
 
-/// The trailer of a list of loads: their gateway, and the map by which it owns their feeders. Those of 0.5.0 have none.
+/// The trailer of a list of loads: their gateway, and the map by which it owns their feeders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
     pub map_version: u64,

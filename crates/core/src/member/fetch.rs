@@ -27,7 +27,6 @@ const FEEDERS_IN_A_QUESTION: usize = 1024;
 #[derive(Debug)]
 pub struct Fetcher {
     me: NodeId,
-    boot: u64,
     pub current: Option<Edition>,
     /// Since when a newer map than `current` has been on offer.
     pub behind_since: Option<Mono>,
@@ -52,11 +51,10 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(me: NodeId, boot: u64) -> Self {
+    pub fn new(me: NodeId) -> Self {
         let (current, offers, map_due, tables_due, guests, missing, last_tick) = Default::default();
         Self {
             me,
-            boot,
             current,
             behind_since: None,
             offers,
@@ -158,9 +156,6 @@ impl Fetcher {
         let is_behind = self.offering(now, self.map_version() + 1).next().is_some();
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         if let Some(source) = self.source(now, self.map_due, self.map_version() + 1) {
-            if matches!(self.me.role, Role::Controller | Role::Aggregator) {
-                out.send(source, Message::Member(MemberMessage::TakesAmendments { boot: self.boot }));
-            }
             self.map_due = Some(now + RETRY);
             let held = self.current.as_ref().map(|current| current.id);
             out.send(source, Message::Member(MemberMessage::FetchMap { held }));
@@ -220,7 +215,7 @@ mod tests {
         let (roster, settings) = (Arc::new(Roster::numbered(&[1], 1)), Settings::new(1, Default::default()));
         let (nodes, placements, owners) = Default::default();
         let map = Arc::new(ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings });
-        let (mut fetcher, mut out) = (Fetcher::new(Role::Relay.node(0), 1), Outbox::default());
+        let (mut fetcher, mut out) = (Fetcher::new(Role::Relay.node(0)), Outbox::default());
         let id = crate::map_update::MapId { version: 1, checksum: 0 };
         (fetcher.current, fetcher.missing) = (Some(Edition { id, map, roster }), [0].into());
         for now in (0..1000).map(|tick| Mono(tick * 10_000)) {

@@ -114,7 +114,7 @@ pub enum MemberMessage {
     Warned(Warning),
     /// The enrolment has changed nothing.
     WarningOver(Warning),
-    /// Before each fetch: the answer may be an `AmendedMap`, which a node of 0.5.0 can't read.
+    /// Only a node of 0.5.1 sends it, and it is not read.
     TakesAmendments {
         boot: u64,
     },
@@ -138,7 +138,7 @@ pub enum MemberMessage {
     },
     /// A controller to the relays: the key by which its commands verify.
     SignsWith([u8; 32]),
-    /// To a gateway, before each echo: no node that reads blocks has release 0.5.0 any more, or can go back to it.
+    /// To a gateway, before each echo until format 6. One of release 0.5.1 refuses carried readings until it hears this.
     Upgraded,
     /// A gateway or aggregator to every coordinator, before each heartbeat: the data folder that this boot runs on.
     Folder {

@@ -51,7 +51,6 @@ pub enum QueryMessage {
     },
     Recount(Recount),
     /// A gateway sends this just before the [`Self::Blocks`] with that id, to name the blocks that it has, in order.
-    /// A peer of 0.5.0 drops it, and answers with a whole page.
     Held {
         id: u64,
         blocks: Vec<BlockId>,

@@ -115,7 +115,7 @@ impl Gateway {
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let Some((_, roster)) = &self.view else { return };
         let (time_is_sure, has_rested) = (self.member.time_is_sure(), self.workload.has_rested());
-        let (takes_carried, lane) = (self.member.is_upgraded(), self.lane_limits(time));
+        let lane = self.lane_limits(time);
         let takes_no_frequency = self.member.runs_release_0_6();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
@@ -137,7 +137,6 @@ impl Gateway {
                 let context = &mut Context {
                     time,
                     time_is_sure,
-                    takes_carried,
                     takes_no_frequency,
                     vouched: &owned.vouched,
                     has_rested,

@@ -146,7 +146,6 @@ impl Gateway {
         let taken = owned.intake.take_old(&mut Context {
             time,
             time_is_sure: self.member.time_is_sure(),
-            takes_carried: self.member.is_upgraded(),
             takes_no_frequency: self.member.runs_release_0_6(),
             vouched: &owned.vouched,
             has_rested: true,

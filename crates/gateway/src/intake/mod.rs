@@ -145,8 +145,6 @@ pub struct Context<'a> {
     pub time: ClusterTime,
     /// Otherwise the time may be far behind.
     pub time_is_sure: bool,
-    /// Every node can read a block that has a carried reading.
-    pub takes_carried: bool,
     /// And every node keeps a reading without a frequency out of means and medians.
     pub takes_no_frequency: bool,
     pub vouched: &'a Vouched,

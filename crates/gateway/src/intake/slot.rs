@@ -42,7 +42,6 @@ pub struct Slot<'a> {
     window: Window,
     window_ms: u64,
     known: Known,
-    takes_carried: bool,
     takes_no_frequency: bool,
     claims: Claims<'a>,
     seat_states: &'a [SeatState],
@@ -59,7 +58,7 @@ impl Intake {
         &mut self,
         (first, known): (&ReadingHead, Known),
         (source, sender): (u32, Sender),
-        Context { time, ledger, worker, takes_carried, takes_no_frequency, .. }: &mut Context<'_>,
+        Context { time, ledger, worker, takes_no_frequency, .. }: &mut Context<'_>,
         take: impl FnOnce(&mut Slot<'_>),
     ) -> Option<usize> {
         let (window, interval, seats) = (first.window(), first.interval, self.seat_states.len());
@@ -69,7 +68,6 @@ impl Intake {
             window,
             window_ms: window.start_ms(),
             known,
-            takes_carried: *takes_carried,
             takes_no_frequency: *takes_no_frequency,
             seat_states: &self.seat_states,
             cells: std::mem::take(&mut self.cells),
@@ -155,8 +153,7 @@ impl Slot<'_> {
         if !self.claims.is_free(seat) || seat_state.ends && self.known == Known::UsualTime {
             return false;
         }
-        if values.is_carried && !self.takes_carried
-            || values.frequency().is_none() && !self.takes_no_frequency
+        if values.frequency().is_none() && !self.takes_no_frequency
         {
             return false;
         }

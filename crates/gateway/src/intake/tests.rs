@@ -42,7 +42,6 @@ struct Bench {
     port: u16,
     store: Store,
     vouched: Vouched,
-    takes_carried: bool,
     takes_no_frequency: bool,
 }
 
@@ -80,7 +79,6 @@ fn bench() -> Bench {
         commits: 0,
         port: 1,
         store,
-        takes_carried: true,
         takes_no_frequency: true,
     }
 }
@@ -120,7 +118,6 @@ impl Bench {
         let context = &mut Context {
             time: ClusterTime(self.now_ms * 1000),
             time_is_sure: true,
-            takes_carried: self.takes_carried,
             takes_no_frequency: self.takes_no_frequency,
             vouched: &self.vouched,
             has_rested: self.has_rested,
@@ -229,13 +226,10 @@ fn a_reading_without_a_frequency_counts_once_all_are_upgraded() {
 }
 
 #[test]
-fn a_carried_reading_counts_in_its_window_once_all_are_upgraded_and_never_in_a_load() {
-    let (mut bench, measured) = (Bench { takes_carried: false, ..bench() }, reading(0, 600));
+fn a_carried_reading_counts_in_its_window_and_never_in_a_load() {
+    let (mut bench, measured) = (bench(), reading(0, 600));
     let carried = Reading { values: measured.values.carried(), ..reading(0, 0) };
-    bench.retry(&[measured, carried]);
-    assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-
-    bench.takes_carried = true;
+    bench.retry(&[measured]);
     let [(_, ack)] = bench.retry(&[carried, carried])[..] else { panic!("not one ack") };
     assert_eq!((ack.verdict, ack.fingerprint), (Verdict::Saved, carried.print()));
     let totals = bench.ledger.get(carried.head.window()).unwrap().totals();

@@ -68,7 +68,7 @@ fn play((loss, fault, seed): (f64, Fault, u64), saves: bool, seconds: u64) -> Ta
             relays.iter_mut().zip([Fault::None, if ms >= struck_ms { fault } else { Fault::None }])
         {
             if let Some(renewal) = renewal.clone() {
-                relay.dispatch.push(Mono(now.0), renewal, Purpose::Renewal { turn: true }, absent);
+                relay.dispatch.push(Mono(now.0), renewal, Purpose::RENEWAL, absent);
             }
             relay.run(ms, |ids, datagram| {
                 let is_command = datagram[0] == Kind::Command as u8;

@@ -203,7 +203,7 @@ fn every_part_of_a_split_step_goes_at_a_steps_pace() {
 fn renewals_that_expire_unfinished_do_not_miss_the_same_listeners_each_time() {
     let (mut dispatch, mut reached) = (dispatch(), BTreeSet::new());
     for (seq, ms) in (1..=3).map(|seq| (seq, 450 * seq)) {
-        dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Renewal { turn: seq % 2 == 0 }, &[]);
+        dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::RENEWAL, &[]);
         reached.extend((0..4).map(|_| next(&mut dispatch, ms).unwrap().1));
         assert_eq!(next(&mut dispatch, ms + 400), None);
     }
@@ -214,7 +214,7 @@ fn renewals_that_expire_unfinished_do_not_miss_the_same_listeners_each_time() {
 fn a_large_relay_calls_more_threads_while_it_is_behind_the_pace_of_a_step_or_a_renewal() {
     for (listeners, purpose) in [12_000, 60_000]
         .into_iter()
-        .flat_map(|it| [(it, Purpose::Change), (it, Purpose::Renewal { turn: true })])
+        .flat_map(|it| [(it, Purpose::Change), (it, Purpose::RENEWAL)])
     {
         let mut dispatch = Dispatch::new(BOOT);
         serve(&mut dispatch, 0, (0..listeners / 2).map(|port| listener(port, 10)));
@@ -260,7 +260,7 @@ impl Served {
             self.dispatch.push(
                 now,
                 activating((self.ms % 997) as i16, region, Fence { epoch: Epoch(1), seq: self.ms }, now),
-                Purpose::Renewal { turn: true },
+                Purpose::RENEWAL,
                 absent,
             );
         }
@@ -350,7 +350,7 @@ impl Served {
         self.dispatch.push(
             issued,
             Bytes::copy_from_slice(signed),
-            Purpose::Renewal { turn: true },
+            Purpose::RENEWAL,
             &words.absent,
         );
         let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(issued)));

@@ -30,7 +30,6 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
 }
 
 fn to_format_6(state: &mut State) {
-    state.additions.readers_upgraded = true;
     state.cluster.iter_mut().for_each(|it| Arc::make_mut(&mut it.catalogue).upgrade_to_format_6());
 }
 

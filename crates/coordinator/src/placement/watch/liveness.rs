@@ -72,7 +72,6 @@ struct Heard {
     is_full: bool,
     /// A version of the map that it lacks, and since when.
     lacks: Option<(u64, Mono)>,
-    takes_amendments: bool,
 }
 
 impl Heard {
@@ -119,7 +118,6 @@ impl Liveness {
             reported: now,
             is_full: false,
             lacks: None,
-            takes_amendments: false,
         };
         if node.role == Role::Gateway && !self.heard.contains_key(&node) {
             self.last_arrival = now;
@@ -173,17 +171,8 @@ impl Liveness {
         self.heard.entry(node).and_modify(|heard| heard.left |= heard.boot == boot);
     }
 
-    pub fn on_takes_amendments(&mut self, node: NodeId, boot: u64) {
-        self.heard.entry(node).and_modify(|heard| heard.takes_amendments |= heard.boot == boot);
-    }
-
     pub fn last_boot(&self, node: NodeId) -> Option<u64> {
         self.heard.get(&node).map(|heard| heard.boot)
-    }
-
-    /// Whether it has said so since it last started.
-    pub fn takes_amendments(&self, node: NodeId) -> bool {
-        self.heard.get(&node).is_some_and(|heard| heard.takes_amendments)
     }
 
     pub fn tick(&mut self, now: Mono) {
