@@ -28,6 +28,11 @@ pub struct Closed {
 }
 
 impl Closed {
+    /// No feeder's time from this window on is closed.
+    pub(super) fn end(&self) -> Window {
+        self.times.last().map_or(Window(0), |(_, until)| *until)
+    }
+
     /// The times that are closed for all of these feeders.
     pub fn of(&self, feeders: &[FeederId]) -> Times {
         let own = self.open.iter().filter(|(_, all)| feeders.iter().any(|it| all.binary_search(it).is_ok()));

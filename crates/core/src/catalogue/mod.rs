@@ -9,6 +9,7 @@ mod damage;
 mod edit;
 mod file;
 mod holdings;
+mod invariants;
 mod legacy;
 mod logs;
 mod losses;

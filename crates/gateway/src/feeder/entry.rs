@@ -184,6 +184,13 @@ impl Entry {
         self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
     }
 
+    /// Whether each set bit is counted once. Only a conflict adds readings beyond the bits.
+    pub fn counts_each_bit_once(&self) -> bool {
+        let bits: u32 = self.words.iter().map(|word| word.count_ones()).sum();
+        let has_conflicts = self.unusual.as_ref().is_some_and(|it| !it.conflicts.is_empty());
+        if has_conflicts { self.readings >= bits } else { self.readings == bits }
+    }
+
     pub fn has_conflict(&self, seat: SeatId) -> bool {
         self.unusual.as_ref().is_some_and(|it| it.conflicts.contains(&seat))
     }
@@ -283,6 +290,7 @@ impl Claims<'_> {
     #[inline(always)]
     pub fn claim(&mut self, seat: SeatId) {
         let (index, bit) = (seat as usize / 64, 1 << (seat % 64));
+        debug_assert!(self.bits[index] & bit == 0, "seat {seat} has claimed one slot twice");
         self.bits[index] |= bit;
         if let Some(intervals) = self.intervals.as_mut().filter(|_| self.interval != Interval::Ms200) {
             intervals.note(index, Word::alike(bit, self.interval), self.bits.len());

@@ -177,6 +177,11 @@ impl Ledger {
         self.spans.is_empty()
     }
 
+    /// Whether these windows count each of their readings once. That holds while no bit is only claimed.
+    pub fn counts_once(&self, mut windows: impl Iterator<Item = Window>) -> bool {
+        windows.all(|window| self.get(window).is_some_and(Entry::counts_each_bit_once))
+    }
+
     pub fn mark(&self, window: Window) -> Mark {
         let (readings, fingerprint) = self.get(window).map_or((0, 0), |it| (it.readings, it.fingerprint));
         Mark { window, readings, fingerprint }

@@ -14,6 +14,7 @@ use crate::replication::PendingAcks;
 impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
+        debug_assert!(feeders.is_sorted_by(|a, b| a < b), "a commit names each feeder once, in order");
         let (floor, workers) = (self.feeders.floor(), self.workers_for(feeders.len()));
         self.rhythm.commits += 1;
         self.feeders.preload_commits(feeders.iter().copied(), time.window());
@@ -43,6 +44,12 @@ impl Gateway {
         });
         for (((batch, pending), blocks), copy, wants_recall) in Vec::from_iter(committed) {
             let feeder = self.feeders.of(batch.feeder);
+            debug_assert_ne!(copy, me, "the second copy must be on another gateway");
+            debug_assert!(
+                feeder.ledger.counts_once(pending.fresh.iter().copied().filter(|window| *window >= floor)),
+                "feeder {} has readings that are uncounted, or counted twice",
+                batch.feeder
+            );
             if !feeder.is_newest_owner() {
                 feeder.unshared.windows.extend(&pending.fresh);
             }
@@ -76,7 +83,7 @@ impl Gateway {
     pub(super) fn release_acks(&mut self, now: Mono, out: &mut Outbox) {
         self.replication.send_answers(self.log.state.committed, out);
         while let Some(sent) = self.replication.take_saved(self.log.state.committed) {
-            let mut answer = sent.comparison.unwrap_or_default();
+            let mut answer = sent.comparison.expect("no ack leaves before the copy has answered");
             let (boot, compared_from, mut differing) =
                 (answer.boot, answer.from, std::mem::take(&mut answer.differing));
             let has_restarted =

@@ -43,6 +43,17 @@ pub struct PendingAcks {
     pub bulk_marks: usize,
 }
 
+impl PendingAcks {
+    /// Whether the batch has a mark for each of these totals, and so for each window with new readings.
+    fn is_covered_by(&self, batch: &Batch) -> bool {
+        let marked = batch.marks.iter().map(|mark| (mark.window, mark.readings));
+        let has_totals = |window| self.totals.binary_search_by_key(window, |(window, _)| *window).is_ok();
+        self.feeder == batch.feeder
+            && marked.eq(self.totals.iter().map(|(window, totals)| (*window, totals.readings)))
+            && self.fresh.iter().all(has_totals)
+    }
+}
+
 /// How far a copy is behind with its answers.
 #[derive(Clone, Copy)]
 pub struct Standing {
@@ -106,6 +117,7 @@ impl Replication {
     }
 
     pub fn add(&mut self, peer: u16, batch: Batch, pending: PendingAcks) {
+        debug_assert!(pending.is_covered_by(&batch), "the copy must compare all that is acked or published");
         *self.owed_marks.entry(peer).or_default() += pending.bulk_marks;
         let (batches, all_pending) = self.unsent.entry(peer).or_default();
         batches.push(batch);
@@ -129,6 +141,8 @@ impl Replication {
 
     /// Sends what has been added. `ticket` is the commit that will put it on this gateway's disk.
     pub fn send_batches(&mut self, now: Mono, ticket: Ticket, out: &mut Outbox) {
+        let follows = self.in_flight.back().is_none_or(|last| last.ticket <= ticket);
+        debug_assert!(follows, "a later batch can't be on the disk before an earlier one");
         self.sent_at = now;
         for (peer, (batches, pending)) in std::mem::take(&mut self.unsent) {
             self.next_id = self.next_id.wrapping_add(1);
