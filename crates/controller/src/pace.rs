@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_lease::{Lease, TERM};
-use nordlicht_wire::Epoch;
+use nordlicht_lease::{LONGEST_TAKEOVER, Lease, TERM};
+use nordlicht_wire::{Epoch, MAX_HOLD_MS};
 
 /// A device gets six tries before its hold ends. A fleet's mobile links lose five in a row every few hours.
 const RENEWAL: Duration = Duration::from_millis(315);
@@ -12,7 +12,7 @@ const RENEWAL: Duration = Duration::from_millis(315);
 /// A slot that comes sooner than this after a command is skipped,
 const TOO_SOON: Duration = Duration::from_millis(150);
 /// and the renewal then goes at this age. With a takeover, it is within the 900 ms after which devices greet.
-const OVERDUE: Duration = Duration::from_millis(345);
+pub const OVERDUE: Duration = Duration::from_millis(345);
 /// The period while a feeder is limited: its order follows its load six times a second.
 const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 /// Between changes, while the frequency keeps moving.
@@ -31,6 +31,18 @@ const FEW_DEVICES: u32 = 1000;
 const QUICK_REPEAT: Duration = Duration::from_millis(2);
 /// A command with less of the lease ahead of it expires before it reaches slow devices.
 pub const AMPLE_LEASE: Duration = TERM.saturating_sub(Duration::from_millis(60));
+
+const _: () = {
+    assert!(
+        TOO_SOON.as_millis() < RENEWAL.as_millis() && RENEWAL.as_millis() < OVERDUE.as_millis(),
+        "a renewal usually goes in its slot"
+    );
+    assert!(6 * RENEWAL.as_millis() <= MAX_HOLD_MS as u128, "a device gets six tries before its hold ends");
+    assert!(
+        OVERDUE.as_millis() + LONGEST_TAKEOVER.as_millis() < MAX_HOLD_MS as u128 / 2,
+        "a takeover takes under half of a hold"
+    );
+};
 
 /// What a command would say.
 #[derive(Clone, Copy, Debug)]

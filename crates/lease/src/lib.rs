@@ -32,6 +32,21 @@ pub const RENEW: Duration = Duration::from_millis(20);
 pub const STAMP_LIFE: Duration = Duration::from_millis(160);
 /// How long a holder may take to fetch new settings of its region, before its renewals are refused.
 pub const SETTINGS_GRACE: Duration = Duration::from_secs(1);
+/// The longest gap in a region's commands that a takeover may cause.
+pub const LONGEST_TAKEOVER: Duration = Duration::from_millis(500);
+
+const _: () = {
+    assert!(TERM.as_micros() < PROMISE.as_micros(), "a holder stops before its promises end");
+    assert!(PROMISE.as_micros() < SIT_OUT.as_micros(), "a restarted coordinator outwaits its promises");
+    assert!(
+        STAMP_LIFE.as_micros() + RENEW.as_micros() < TERM.as_micros(),
+        "the oldest request that is granted still gives a lease"
+    );
+    assert!(
+        2 * SIT_OUT.as_micros() < LONGEST_TAKEOVER.as_micros(),
+        "a takeover can wait out a promise, and one failed claim"
+    );
+};
 
 const fn at_least(span: Duration) -> Duration {
     Duration::from_micros(drift::at_least(span.as_micros() as u64))

@@ -14,6 +14,9 @@ const CLAIM_REPEATS: Duration = TERM.saturating_sub(STAMP_LIFE).saturating_sub(D
 /// How long a claim that met a rival's may still wait for its majority.
 const RIVAL_GRACE: Duration = Duration::from_millis(15);
 
+const _: () =
+    assert!(CLAIM_REPEATS.as_micros() >= crate::RENEW.as_micros(), "a claim is repeated at least once");
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Phase {
     #[default]

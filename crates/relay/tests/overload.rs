@@ -298,12 +298,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
         let renewal = (ms % 315 == 1).then(|| command(ms, &relays));
         for relay in relays.iter_mut().filter(|_| !is_on(&faults.relays)) {
             if let Some(renewal) = &renewal {
-                relay.dispatch.push(
-                    Mono(now.0),
-                    renewal.clone(),
-                    Purpose::RENEWAL,
-                    &[],
-                );
+                relay.dispatch.push(Mono(now.0), renewal.clone(), Purpose::RENEWAL, &[]);
             }
             relay.run(ms, |ids, datagram| down.entry(ms + LINK_MS).or_default().push((ids, datagram)));
         }

@@ -153,8 +153,7 @@ mod tests {
             }
             for (to, message) in out.0.drain(..) {
                 if let Message::Member(MemberMessage::FetchMap { held }) = message
-                    && let Some(answer) =
-                        coordinators[usize::from(to.index)].update(now, (node, None), held)
+                    && let Some(answer) = coordinators[usize::from(to.index)].update(now, (node, None), held)
                 {
                     let bits = 8 * postcard::to_stdvec(&answer).unwrap().len() as u64;
                     link.push_back((Mono(link.back().map_or(now, |it| it.0).0 + bits), to, answer));
@@ -162,8 +161,7 @@ mod tests {
             }
         }
         assert_eq!(member.map().unwrap().version, 499);
-        let gets_whole =
-            |boot| coordinators[0].update(Mono(9_000_000), (node, Some(boot)), None).is_some();
+        let gets_whole = |boot| coordinators[0].update(Mono(9_000_000), (node, Some(boot)), None).is_some();
         assert_eq!([2, 2, 3].map(gets_whole), [true, false, true], "only a restart lifts the bar");
     }
 }

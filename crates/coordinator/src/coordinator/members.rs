@@ -96,11 +96,7 @@ impl<B: Background> Coordinator<B> {
                 out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
             }
             (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
-                self.run(
-                    now,
-                    Job::SendMap { to: from, boot: self.liveness.last_boot(from), held },
-                    out,
-                )
+                self.run(now, Job::SendMap { to: from, boot: self.liveness.last_boot(from), held }, out)
             }
             (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
                 if version <= roster.version =>

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterTime, Message, Mono};
 use nordlicht_state::{Command, Format};
@@ -14,6 +15,8 @@ use super::unsaved_stop::Stop;
 use crate::placement::watch::Opinion;
 
 const GOSSIP_LIFE: Duration = Duration::from_millis(300);
+
+const _: () = assert!(GOSSIP_LIFE.as_millis() >= 3 * HEARTBEAT.as_millis(), "gossip outlasts a lost message");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_AHEAD_MS, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::logs::common;
@@ -18,6 +18,9 @@ use crate::{ClusterTime, Placement};
 
 /// A tenure ends this long after its holders stopped, since clocks differ and readings may be dated ahead.
 const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
+
+const _: () =
+    assert!(PARTING_WINDOWS * WINDOW_MS > MAX_AHEAD_MS, "a tenure covers readings that are dated ahead");
 
 /// The leader's changes. It is void unless the catalogue is still the one that it was made for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

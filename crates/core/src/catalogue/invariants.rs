@@ -28,10 +28,7 @@ impl Catalogue {
                 "a tenure has a holder, since one without becomes a loss",
             ),
             (tenures().all(|it| is_rising(&it.holders)), "a tenure names each holder once, in order"),
-            (
-                self.periods.held().all(|it| is_rising(&it.holders)),
-                "a file names each holder once, in order",
-            ),
+            (self.periods.held().all(|it| is_rising(&it.holders)), "a file names each holder once, in order"),
         ];
         rules.into_iter().find_map(|(holds, rule)| (!holds).then_some(rule))
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, MAX_AHEAD_MS, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Loss, Tenure};
@@ -18,6 +18,8 @@ pub const RUNS_KEPT: usize = 16;
 const AHEAD_WINDOWS: u64 = 5;
 /// Beyond this, the nearest holes of a feeder are told as one.
 const MOST_HOLES: usize = 8;
+
+const _: () = assert!(AHEAD_WINDOWS * WINDOW_MS >= MAX_AHEAD_MS, "it covers all that gateways accept");
 
 /// A place in a log, with the history that it belongs to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

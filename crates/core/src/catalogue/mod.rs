@@ -52,13 +52,16 @@ use crate::ranges::overlap;
 /// Periods and gateways' ledgers begin at multiples of this: 10 s.
 pub const SPAN_WINDOWS: u64 = 50;
 
+/// How long after the horizon a reading may still be on its way to a disk: 40 s.
+pub const SETTLING_WINDOWS: u64 = 4 * SPAN_WINDOWS;
+
 /// The most files that one entry of the coordinators' log brings from the archive: about 2 MB.
 pub const FILES_IN_AN_ENTRY: usize = 20_000;
 
 /// No reading before this is accepted at `now`, or still on its way to a disk. Gateways keep the windows from here on
 /// in memory and compare them, and earlier ones can be sealed.
 pub fn settled_before(now: Window) -> Window {
-    let window = now.minus(HORIZON_WINDOWS + 4 * SPAN_WINDOWS);
+    let window = now.minus(HORIZON_WINDOWS + SETTLING_WINDOWS);
     window.minus(window.0 % SPAN_WINDOWS)
 }
 

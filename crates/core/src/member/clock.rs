@@ -18,6 +18,9 @@ const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds that are further apart may hide an error that slows the loop.
 const VAGUE_US: i64 = 20_000;
 
+const _: () =
+    assert!(SOURCE_LIFE.as_millis() > 3 * super::ECHOES.as_millis(), "a source outlasts two lost echoes");
+
 /// What round trips have shown about one coordinator's cluster time minus this node's monotonic clock.
 #[derive(Clone, Copy, Debug)]
 struct Bounds {

@@ -24,6 +24,9 @@ const GUEST_LIFE: Duration = Duration::from_secs(40);
 const MAX_GUESTS: usize = 256;
 const FEEDERS_IN_A_QUESTION: usize = 1024;
 
+const _: () =
+    assert!(OFFER_LIFE.as_millis() > 2 * super::ECHOES.as_millis(), "an offer outlasts a lost echo");
+
 #[derive(Debug)]
 pub struct Fetcher {
     me: NodeId,

@@ -23,6 +23,8 @@ const SPREADS_AT: [f32; 2] = [0.25, 0.18];
 const EARLY_US: u64 = 5000;
 const BEAT_US: u64 = BEAT.as_micros() as u64;
 
+const _: () = assert!(BEAT_US * BEATS_A_SECOND == 1_000_000, "the beats fill a second");
+
 /// Call [`Self::beat`] once [`Self::due`] has come.
 #[derive(Default)]
 pub struct Rhythm {

@@ -153,8 +153,7 @@ impl Slot<'_> {
         if !self.claims.is_free(seat) || seat_state.ends && self.known == Known::UsualTime {
             return false;
         }
-        if values.frequency().is_none() && !self.takes_no_frequency
-        {
+        if values.frequency().is_none() && !self.takes_no_frequency {
             return false;
         }
 

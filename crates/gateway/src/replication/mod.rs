@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use itertools::Itertools;
+use nordlicht_core::catalogue::SETTLING_WINDOWS;
 use nordlicht_core::message::copy::{Batch, Comparison, CopyMessage};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 
 use crate::disk::Ticket;
 use crate::replication::receipts::Receipts;
@@ -28,6 +29,17 @@ const MOST_OVERDUE_ACKS: usize = 2_000_000;
 /// Answers that wait for a stalled disk. The oldest go first.
 const MOST_ANSWERS: usize = 1024;
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+
+const _: () = {
+    assert!(
+        UNREACHABLE_AFTER.as_millis() < OVERDUE.as_millis(),
+        "a silent copy is reported before its commits are given up"
+    );
+    assert!(
+        LONGEST_COMMIT.as_millis() < (SETTLING_WINDOWS * WINDOW_MS) as u128,
+        "a commit ends before its readings' time can be sealed"
+    );
+};
 
 /// What waits for one batch to be on both disks.
 pub struct PendingAcks {

@@ -18,7 +18,7 @@ use nordlicht_core::message::packed::{Packed, Trailer};
 use nordlicht_core::message::words::Excerpts;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
-use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
+use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket, drift};
 use rustc_hash::FxHashMap;
 
 use self::readers::{Readers, Request};
@@ -43,6 +43,11 @@ const DRIFT_MS: u32 = 250;
 /// After so many asks without an answer, it also asks in datagrams, and through a controller. That is before its returns would be added to the other's.
 const UNANSWERED_ASKS: u32 = 3;
 const WARNING_EVERY: Duration = Duration::from_secs(10);
+
+const _: () = assert!(
+    DRIFT_MS as u64 * 1000 >= drift::over(LONG_LIFE_S as u64 * 1_000_000),
+    "it covers the longest ticket"
+);
 
 struct Feeder {
     id: FeederId,

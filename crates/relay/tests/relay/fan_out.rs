@@ -212,9 +212,8 @@ fn renewals_that_expire_unfinished_do_not_miss_the_same_listeners_each_time() {
 
 #[test]
 fn a_large_relay_calls_more_threads_while_it_is_behind_the_pace_of_a_step_or_a_renewal() {
-    for (listeners, purpose) in [12_000, 60_000]
-        .into_iter()
-        .flat_map(|it| [(it, Purpose::Change), (it, Purpose::RENEWAL)])
+    for (listeners, purpose) in
+        [12_000, 60_000].into_iter().flat_map(|it| [(it, Purpose::Change), (it, Purpose::RENEWAL)])
     {
         let mut dispatch = Dispatch::new(BOOT);
         serve(&mut dispatch, 0, (0..listeners / 2).map(|port| listener(port, 10)));
@@ -347,12 +346,7 @@ impl Served {
         let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
         let signed = Command::sign(&head, &anchors, &words.limits, &words.counted, &key, buffer);
         self.dispatch.update(self.reception.updates(issued));
-        self.dispatch.push(
-            issued,
-            Bytes::copy_from_slice(signed),
-            Purpose::RENEWAL,
-            &words.absent,
-        );
+        self.dispatch.push(issued, Bytes::copy_from_slice(signed), Purpose::RENEWAL, &words.absent);
         let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(issued)));
         batches.iter().flat_map(|batch| batch.addresses()).map(|to| to.port()).collect()
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
 
 use super::feeders::{Feeders, JOINS_OF_TWO, REPORT_LIFE, TRICKLE};
 use super::probation::Probation;
@@ -21,6 +22,11 @@ const CONGESTION: Duration = Duration::from_secs(120);
 const SLOW_COMMIT_MS: u32 = 250;
 /// Four reports.
 pub const LASTING: Duration = Duration::from_millis(900);
+
+const _: () = assert!(
+    5 * CONGESTION.as_millis() <= (HORIZON_WINDOWS * WINDOW_MS) as u128,
+    "feeders leave congestion long before devices drop readings"
+);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Verdict {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::{Place, Report};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState, Role};
@@ -31,6 +32,19 @@ const START_UP: Duration = Duration::from_millis(3000);
 const STRAGGLING: Duration = Duration::from_millis(1000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
+
+const _: () = {
+    assert!(2 * HEARTBEAT.as_millis() < FALTERING.as_millis(), "one lost heartbeat means nothing");
+    assert!(
+        FALTERING.as_millis() + 2 * HEARTBEAT.as_millis() <= SILENCE.as_millis(),
+        "gateways that die together falter before one is down"
+    );
+    assert!(
+        STALL.as_millis() < FALTERING.as_millis(),
+        "a coordinator notices its own stall before it blames a node"
+    );
+    assert!(SILENCE.as_millis() <= LONGEST_SILENCE.as_millis(), "wariness only lengthens the wait");
+};
 
 /// What one coordinator, or a majority, sees otherwise than the map does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
