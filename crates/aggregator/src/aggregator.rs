@@ -164,7 +164,7 @@ impl Aggregator {
             }
             (Role::Controller, Message::Power(PowerMessage::Reach { region, time, reach })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
-                    region.balancer.turnouts.reach.insert(time.window(), reach);
+                    region.balancer.recent_headroom.reach.insert(time.window(), reach);
                 }
             }
             (Role::Coordinator, Message::Recovery(message)) => self.recovery.on_message(from, message, out),

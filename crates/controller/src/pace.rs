@@ -13,7 +13,7 @@ const RENEWAL: Duration = Duration::from_millis(315);
 const TOO_SOON: Duration = Duration::from_millis(150);
 /// and the renewal then goes at this age. With a takeover, it is within the 900 ms after which devices greet.
 pub const OVERDUE: Duration = Duration::from_millis(345);
-/// The period while a feeder is limited: its order follows its load six times a second.
+/// The period while a feeder is limited: its activation follows its load six times a second.
 const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 /// Between changes, while the frequency keeps moving.
 const CHANGE_GAP: Duration = Duration::from_millis(20);
@@ -58,7 +58,7 @@ pub struct Content {
 }
 
 impl Content {
-    /// By how much it changes an order of `before`, if it differs enough to be sent for its own sake.
+    /// By how much it changes an activation of `before`, if it differs enough to be sent for its own sake.
     fn change(self, before: Self) -> Option<u16> {
         let (Some(new), Some(old)) = (self.activation, before.activation) else {
             return (self.activation != before.activation).then_some(u16::MAX);

@@ -46,7 +46,7 @@ pub struct Reader<'a> {
     socket: &'a DeviceSocket,
     /// The bytes that one socket holds.
     room: usize,
-    order: Order,
+    order: ReadingSequence,
     /// By socket: all that has been read, and the bytes since the last read that emptied all sockets.
     taken: [Taken; SOCKETS],
     queued_bytes: [usize; SOCKETS],
@@ -103,7 +103,7 @@ impl<'a> Reader<'a> {
 }
 
 #[derive(Default)]
-struct Order {
+struct ReadingSequence {
     reads: usize,
     /// The socket after the one that was read last.
     next_in_turn: usize,
@@ -117,7 +117,7 @@ struct Order {
     compares_at: Mono,
 }
 
-impl Order {
+impl ReadingSequence {
     /// The order of the next read. `arrivals` tells how many of a socket's have been read so far, and dropped.
     ///
     /// A flood from one source would never leave its socket empty. So loud sockets mostly come last.
@@ -162,7 +162,7 @@ mod tests {
 
     /// By socket: the arrivals that were read in the turns of all sockets, of those that had waited for under 300 ms.
     fn fresh(per_ms: [u64; SOCKETS]) -> [u64; SOCKETS] {
-        let (mut order, mut fresh) = (Order::default(), [0; SOCKETS]);
+        let (mut order, mut fresh) = (ReadingSequence::default(), [0; SOCKETS]);
         let mut queues = [const { std::collections::VecDeque::<(u64, u64)>::new() }; SOCKETS];
         let mut held = [0; SOCKETS];
         for ms in 0..SOCKETS as u64 * TURN.as_millis() as u64 {
@@ -192,7 +192,7 @@ mod tests {
 
     #[test]
     fn a_gateway_that_keeps_up_goes_on_after_the_socket_that_it_read_last() {
-        let mut order = Order::default();
+        let mut order = ReadingSequence::default();
         order.on_read(SOCKETS - 2);
         assert_eq!(order.next(Mono(0), false, |_| [0; 2])[..3], [SOCKETS - 1, 0, 1]);
         assert_eq!(order.next(Mono(0), true, |_| [0; 2])[..3], [0, 1, 2]);

@@ -7,7 +7,7 @@ use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::RegionId;
 
-use crate::tenure::{Lease, Tenure};
+use crate::candidacy::{Candidacy, Lease};
 use crate::{Contact, RENEW, RoundTrips, TERM};
 
 /// With a longer one, commands begin to lack the time to reach slow devices.
@@ -44,7 +44,7 @@ pub struct Holder {
     /// Those of a majority.
     round_trips: RoundTrips,
     /// Indexed by region.
-    tenures: Vec<Tenure>,
+    candidacies: Vec<Candidacy>,
     last_sent: Option<Mono>,
     /// The version that it has shown the coordinators.
     settings: u64,
@@ -65,7 +65,7 @@ impl Holder {
             voters: Voters::default(),
             stamps: BTreeMap::new(),
             round_trips: RoundTrips::new(RENEW, PROMPT_ROUND_TRIP),
-            tenures: Vec::new(),
+            candidacies: Vec::new(),
             last_sent: None,
             settings: 0,
             yields: BTreeSet::new(),
@@ -76,7 +76,7 @@ impl Holder {
     }
 
     pub fn held(&self, region: RegionId, now: Mono) -> Option<Lease> {
-        self.tenures.get(usize::from(region))?.held(now)
+        self.candidacies.get(usize::from(region))?.held(now)
     }
 
     /// How well a majority of coordinators answers.
@@ -121,8 +121,8 @@ impl Holder {
         for mut answer in reply.answers {
             // New voters may not have heard of an order that the old ones have confirmed.
             answer.granted &= self.settings >= self.voters.settings;
-            if let Some(tenure) = self.tenures.get_mut(usize::from(answer.region)) {
-                tenure.on_answer(now, from.index, reply.sent, answer, &self.voters);
+            if let Some(candidacy) = self.candidacies.get_mut(usize::from(answer.region)) {
+                candidacy.on_answer(now, from.index, reply.sent, answer, &self.voters);
             }
         }
     }
@@ -136,12 +136,12 @@ impl Holder {
         if self.last_sent.is_some_and(|sent| now <= sent) {
             return;
         }
-        if self.tenures.len() < map.settings.regions.len() {
-            self.tenures.resize_with(map.settings.regions.len(), Tenure::default);
+        if self.candidacies.len() < map.settings.regions.len() {
+            self.candidacies.resize_with(map.settings.regions.len(), Candidacy::default);
         }
         self.plan_handover(now, map);
         let ending: Vec<bool> =
-            (0..self.tenures.len()).map(|region| self.is_handing_over(region as RegionId, now)).collect();
+            (0..self.candidacies.len()).map(|region| self.is_handing_over(region as RegionId, now)).collect();
         let able = |region| !ending[usize::from(region)] && able(region);
         assert!(map.settings.version >= self.settings, "the settings went back");
         // An order succeeds only when the coordinators have seen that the holder has it.
@@ -149,9 +149,9 @@ impl Holder {
         let mut is_due = std::mem::take(&mut self.renews_at_once)
             || has_news
             || self.last_sent.is_none_or(|sent| now.since(sent) >= RENEW);
-        for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
+        for (region, candidacy) in (0..=RegionId::MAX).zip(&mut self.candidacies) {
             let wait = |last_holder| wait_in_line(self.me, map, region, last_holder, self.heard.as_ref());
-            is_due |= tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait);
+            is_due |= candidacy.expire(now) || candidacy.claim(now, able(region), &self.voters, wait);
         }
         if is_due {
             self.send(now, map, able, out);
@@ -186,11 +186,12 @@ impl Holder {
     fn send(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
         self.last_sent = Some(now);
         let homes = Homes::of(map);
-        let tenures = (0..=RegionId::MAX).zip(&self.tenures).filter(|(region, tenure)| {
-            !tenure.is_watching() || able(*region) || homes.controllers(*region).contains(&self.me)
+        let candidacies = (0..=RegionId::MAX).zip(&self.candidacies).filter(|(region, candidacy)| {
+            !candidacy.is_watching() || able(*region) || homes.controllers(*region).contains(&self.me)
         });
-        let asks: Vec<_> =
-            tenures.filter_map(|(region, tenure)| Some((region, tenure.ask(now, able(region))?))).collect();
+        let asks: Vec<_> = candidacies
+            .filter_map(|(region, candidacy)| Some((region, candidacy.ask(now, able(region))?)))
+            .collect();
         for (coordinator, _) in map.with_role(Role::Coordinator) {
             let stamp = self.stamps.get(&coordinator.index).map(|(_, stamp)| *stamp);
             // With nothing to ask, it still has to learn when the coordinators answer promptly again.

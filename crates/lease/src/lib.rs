@@ -3,21 +3,21 @@
 //! A coordinator's [`Grantor`] promises a region to one controller at a time, in memory only. A controller's
 //! [`Holder`] holds the region while a majority's promises stand.
 
+mod candidacy;
 mod contact;
 mod demand;
 mod grantor;
 mod holder;
 mod promised;
-mod tenure;
 
 use std::time::Duration;
 
+pub use candidacy::Lease;
 pub use contact::{Contact, RoundTrips};
 pub use grantor::{Grant, Grantor, Terms};
 pub use holder::Holder;
 use nordlicht_wire::drift;
 pub use promised::Promised;
-pub use tenure::Lease;
 
 /// How long a promise stands, on the coordinator's clock, from the latest moment at which its request can have been
 /// sent. It sets the time that a takeover needs.

@@ -64,13 +64,13 @@ impl Invitations {
 
 /// Counts the votes of one region's members, and ends the invitations while those are ample.
 #[derive(Default)]
-pub struct Turnout {
+pub struct VoteCounter {
     since: Mono,
     votes: u32,
     members: f32,
 }
 
-impl Turnout {
+impl VoteCounter {
     /// Takes the share of the region's meters that are members. Once that has halved, the votes so far say little.
     pub fn set_members(&mut self, share: f32, invitations: &Invitations) {
         if 2.0 * share <= std::mem::replace(&mut self.members, share) {
@@ -97,15 +97,16 @@ mod tests {
 
     #[test]
     fn a_bounded_number_are_invited_and_only_while_members_are_few() {
-        let (invitations, mut turnout, now) = (Invitations::default(), Turnout::default(), Mono(100_000_000));
+        let (invitations, mut counter, now) =
+            (Invitations::default(), VoteCounter::default(), Mono(100_000_000));
         let told = |index, rank| invitations.rank(now, Seat { feeder: 0, index }, rank);
         assert_eq!([3, 16, 254, 255].map(|rank| told(0, rank)), [3, 1, 15, 15]);
         assert_eq!((0..5000).filter(|index| told(*index, 200) < NOMINAL_QUOTA).count(), MOST_INVITED);
 
         let seat = Seat { feeder: 0, index: 0 };
-        (0..5000).for_each(|_| turnout.on_vote(now, 200, &invitations.clone()));
+        (0..5000).for_each(|_| counter.on_vote(now, 200, &invitations.clone()));
         assert_eq!(invitations.rank(now, seat, 200), 12);
-        (0..AMPLE_VOTES).for_each(|_| turnout.on_vote(now, 3, &invitations.clone()));
+        (0..AMPLE_VOTES).for_each(|_| counter.on_vote(now, 3, &invitations.clone()));
         assert_eq!(invitations.rank(now, seat, 200), 200);
         assert_eq!(invitations.rank(now + 2 * PERIOD, seat, 200), 12);
     }

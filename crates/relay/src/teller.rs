@@ -12,7 +12,7 @@ use nordlicht_wire::{DeviceId, Kind, MasterKeys, RegionId, Rejected, Seat, Value
 use crate::counters::Counters;
 use crate::digester::Digester;
 use crate::electorate::{Constituency, Electorate};
-use crate::invitations::Turnout;
+use crate::invitations::VoteCounter;
 use crate::voters::{NoVoter, Voter, Voters};
 
 /// What either half of a relay keeps for the other, which takes it in each round. Any more is dropped.
@@ -64,7 +64,7 @@ pub struct Teller {
     key: MasterKeys,
     electorate: Arc<Electorate>,
     /// By region.
-    turnouts: Vec<Turnout>,
+    vote_counters: Vec<VoteCounter>,
     voters: Voters,
     digester: Digester,
     /// The driver drains this.
@@ -73,8 +73,8 @@ pub struct Teller {
 
 impl Teller {
     pub fn new(key: impl Into<MasterKeys>) -> Self {
-        let (electorate, turnouts, voters, digester, heard) = Default::default();
-        Self { key: key.into(), electorate, turnouts, voters, digester, heard }
+        let (electorate, vote_counters, voters, digester, heard) = Default::default();
+        Self { key: key.into(), electorate, vote_counters, voters, digester, heard }
     }
 
     /// Cheap if it has not changed.
@@ -86,9 +86,9 @@ impl Teller {
         if !Arc::ptr_eq(&self.electorate.roster, roster) {
             self.voters.on_new_roster();
         }
-        self.turnouts.resize_with(regions.len(), Turnout::default);
-        for (turnout, region) in self.turnouts.iter_mut().zip(regions) {
-            turnout.set_members(region.panel.share(Vote::NOMINAL_QUOTA.into()), &region.invitations);
+        self.vote_counters.resize_with(regions.len(), VoteCounter::default);
+        for (counter, region) in self.vote_counters.iter_mut().zip(regions) {
+            counter.set_members(region.panel.share(Vote::NOMINAL_QUOTA.into()), &region.invitations);
         }
         self.digester.configure(&Vec::from_iter(regions.iter().map(|it| it.controllers.clone())));
         self.digester.serve(&Vec::from_iter(regions.iter().map(|it| it.share)));
@@ -170,7 +170,7 @@ impl Teller {
         } else if self.voters.note(voter, window) {
             counters.votes += 1;
             self.heard.voters.push((seat, device));
-            self.turnouts[usize::from(region)].on_vote(now, rank, invitations);
+            self.vote_counters[usize::from(region)].on_vote(now, rank, invitations);
             let vote = digest::Vote { seat, rank, rests, window, frequency_mhz, arrived };
             self.digester.vote(region, vote, is_news);
         } else {

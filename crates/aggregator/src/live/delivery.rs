@@ -31,14 +31,14 @@ pub enum Verdict {
 
 /// What the verdict needs of the last windows, and history doesn't keep.
 #[derive(Clone, Default)]
-pub struct Turnouts {
+pub struct RecentHeadroom {
     /// The headroom of the devices that each window's balance covers.
     pub heard: BTreeMap<Window, Headroom>,
     /// What the controller said with a window's last command.
     pub reach: BTreeMap<Window, Reach>,
 }
 
-impl Turnouts {
+impl RecentHeadroom {
     pub fn forget(&mut self, now: Window) {
         let kept = now.minus(2 * JUDGED)..now.plus(JUDGED);
         self.heard.retain(|window, _| kept.contains(window));
@@ -127,7 +127,7 @@ impl RegionView {
 
     /// What the controller counted at that time. If it has not told that lately, its reserve stands in.
     fn reach(&self, window: Window) -> Reach {
-        let told = self.turnouts.reach.range(window.minus(HOLD_WINDOWS)..=window).next_back();
+        let told = self.recent_headroom.reach.range(window.minus(HOLD_WINDOWS)..=window).next_back();
         told.map_or_else(|| Reach { counted: self.standing.capacity().reserve, relief_w: 0 }, |(_, it)| *it)
     }
 
@@ -145,7 +145,7 @@ impl RegionView {
             return self.unheard(window);
         }
         let share = 1.0 - (hiding as f64 / balance.eighths.max(1) as f64).min(1.0);
-        let Headroom { up_w, down_w } = self.turnouts.heard.get(&window).copied().unwrap_or_default();
+        let Headroom { up_w, down_w } = self.recent_headroom.heard.get(&window).copied().unwrap_or_default();
         let [up_w, down_w] = [up_w, down_w].map(|watts| (share * watts as f64) as i64);
         self.reach(window).counted.beyond(Headroom { up_w, down_w })
     }
@@ -156,7 +156,9 @@ impl RegionView {
         if known >= 8 * self.enrolled.all_at(window).sum::<u64>() {
             return Headroom::default();
         }
-        self.reach(window).counted.beyond(self.turnouts.heard.get(&window).copied().unwrap_or_default())
+        self.reach(window)
+            .counted
+            .beyond(self.recent_headroom.heard.get(&window).copied().unwrap_or_default())
     }
 }
 

@@ -221,7 +221,7 @@ impl OwnedRegion {
             known_from: self.known_from,
             newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),
             standing: self.standing.clone(),
-            turnouts: self.balancer.turnouts.clone(),
+            recent_headroom: self.balancer.recent_headroom.clone(),
             loads: self.loads.last.clone(),
             acks_counted_to: self.acks_counted_to(now, time),
         }

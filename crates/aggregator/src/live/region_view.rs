@@ -14,7 +14,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::copies::{Copies, first_with_devices, repeats_of};
-use crate::live::delivery::{Turnouts, Verdict};
+use crate::live::delivery::{RecentHeadroom, Verdict};
 use crate::live::feed::republished_from;
 use crate::live::feeder_loads::LastLoads;
 use crate::live::packed::HeldChunk;
@@ -57,7 +57,7 @@ pub struct RegionView {
     pub(crate) newest: Option<(Duration, Logged)>,
     /// What the controller said with it.
     pub(crate) standing: Arc<Standing>,
-    pub(crate) turnouts: Turnouts,
+    pub(crate) recent_headroom: RecentHeadroom,
     pub(crate) loads: LastLoads,
     /// A window that is not stale has every reading that was acked before this time.
     pub acks_counted_to: ClusterTime,

@@ -4,7 +4,7 @@ use nordlicht_aggregator::query::{Question, decode_parts, encode_parts};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{LoadMark, Region};
 use nordlicht_core::Role;
-use nordlicht_core::loads::{LoadList, Tenure};
+use nordlicht_core::loads::{LoadList, Ownership};
 use nordlicht_core::message::control::{Holding, Joined, Load, Part};
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::message::power::Headroom;
@@ -40,7 +40,7 @@ fn play(world: &mut World, seconds: f64, sent: Option<(u16, Load)>) -> Region {
     for _ in 0..(5.0 * seconds) as u32 {
         if let Some((gateway, load)) = sent {
             let load = Load { time: world.view(0).time, ..load };
-            let list = Packed::with_trailer([load], &Tenure { map_version: 0, gateway }).remove(0);
+            let list = Packed::with_trailer([load], &Ownership { map_version: 0, gateway }).remove(0);
             world.deliver(Role::Gateway.node(gateway), 0, LoadList::Joined(list).message(1));
         }
         world.run_s(0.2);

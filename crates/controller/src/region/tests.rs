@@ -308,7 +308,7 @@ fn held_ffr_is_signed_anew_as_the_frequency_recovers_and_a_successor_goes_on_wit
     }
     successor.run(holder.ms - successor.ms, Some(0));
     let (now, time) = (Mono(holder.ms * 1000), ClusterTime(holder.ms * 1000));
-    let told = holder.region.steering.order(now, time, Some(Asked { response: 300, offset: 0, share: 0 }));
+    let told = holder.region.steering.decide(now, time, Some(Asked { response: 300, offset: 0, share: 0 }));
     successor.region.on_told(now, time, &told, holder.region.activations);
     assert!(successor.ms_until(0, 300).is_some_and(|ms| ms <= 30));
 }

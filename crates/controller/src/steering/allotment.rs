@@ -1,6 +1,6 @@
 //! Which feeders give what a region is asked for.
 //!
-//! Dead devices and mute ones look alike, and the mute ones obey. So an order is sized for both, and falls short by the
+//! Dead devices and mute ones look alike, and the mute ones obey. So an activation is sized for both, and falls short by the
 //! dead. Where they are many of one feeder's, the same command takes that feeder's part away and gives it to the others.
 
 use nordlicht_core::message::census::Claims;
@@ -37,8 +37,9 @@ impl Steering {
         if !are_opposed && (activation == 0 || !is_bound) {
             return Allotment::default();
         }
-        let given_w = |order, cap| self.feeders.iter().map(|it| it.gives_w(order, cap)).sum::<f32>().abs();
-        let free_w = |order: i16| self.may_obey.at(f32::from(order) / FULL);
+        let given_w =
+            |activation, cap| self.feeders.iter().map(|it| it.gives_w(activation, cap)).sum::<f32>().abs();
+        let free_w = |activation: i16| self.may_obey.at(f32::from(activation) / FULL);
         let (wanted_w, least) = if are_opposed {
             let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
             let most_w = given_w(sign * FULL_ACTIVATION, None) + MOST_TAKEN * response_w.abs();
@@ -48,7 +49,7 @@ impl Steering {
         };
         // A share of the headroom is asked only of the devices that run.
         let unasked_w = |it: &Feeder| {
-            let at = |order| (it.may_obey - it.obeying).at(f32::from(order) / FULL);
+            let at = |activation| (it.may_obey - it.obeying).at(f32::from(activation) / FULL);
             let is_spared = cap.is_some() && it.is_doubtful;
             at(asked.share)
                 - if is_spared { 0.0 } else { at(it.told(asked.share, None)) - at(it.told(0, None)) }
@@ -66,9 +67,9 @@ impl Steering {
         Allotment { boost: sign * size - activation, cap }
     }
 
-    /// Those that a command with these two orders needs.
+    /// Those that a command with these two activations needs.
     pub(super) fn limits(&self, asked: Asked, wanted: [i16; 2], cap: Option<i16>) -> Vec<Limit> {
-        if !asked.has_watts() && !wanted.into_iter().any(|order| self.binds_at(order)) {
+        if !asked.has_watts() && !wanted.into_iter().any(|activation| self.binds_at(activation)) {
             return Vec::new();
         }
         let limits = self.feeders.iter().filter_map(|feeder| {
@@ -92,7 +93,7 @@ pub fn may_spare(feeders: &[Feeder]) -> bool {
         return false;
     }
     let mut sums = [Claims::default(); 2];
-    feeders.iter().for_each(|it| sums[usize::from(it.is_doubtful)] += it.turnout.claims);
+    feeders.iter().for_each(|it| sums[usize::from(it.is_doubtful)] += it.devices.claims);
     let swing = |way: f64| {
         let [sure, doubtful] = sums.map(|it| {
             let slow = [it.headroom[Class::HeatPump as usize], it.headroom[Class::Charger as usize], it.slow];
@@ -106,7 +107,7 @@ pub fn may_spare(feeders: &[Feeder]) -> bool {
     sums[0].seats > 0 && swing(1.0).max(swing(-1.0)) <= MOST_SWING
 }
 
-/// The least order from `least` on that is enough, or the full one.
+/// The least activation from `least` on that is enough, or the full one.
 fn least_size(least: i16, is_enough: impl Fn(i16) -> bool) -> i16 {
     least + Vec::from_iter(least..FULL_ACTIVATION).partition_point(|&size| !is_enough(size)) as i16
 }

@@ -10,9 +10,9 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Dispatching;
 
 use super::FULL;
+use super::counted::WHOLE;
 use super::feeder::Feeder;
 use super::swing::Swing;
-use super::turnout::WHOLE;
 
 /// The time constant of the slowest devices, which are heat pumps.
 const SLOWEST: Duration = Duration::from_secs(20);
@@ -27,9 +27,9 @@ const LOOKS: usize = 27;
 const SECOND: usize = 10;
 /// Devices have settled once their gain moves by less than this in a second. A ramp or a lag moves it by more.
 const SETTLED: f32 = 0.02;
-/// What a smaller order gives is lost in the errors of the baselines.
+/// What a smaller activation gives is lost in the errors of the baselines.
 const LEAST_MEASURED: f32 = 0.03;
-/// Once less than this share of the order is new, a difference is more likely one of the baselines. The gain then
+/// Once less than this share of the activation is new, a difference is more likely one of the baselines. The gain then
 /// only returns towards the devices' word.
 const NEW: f32 = 0.2;
 /// A smaller offset is too coarse, so it goes back and forth between two steps,
@@ -62,12 +62,12 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// `aim` is the feeder's order without the lead.
+    /// `aim` is the feeder's activation without the lead.
     pub fn add(&mut self, feeder: &Feeder, load: &Load, aim: f32) {
-        self.all_slow = self.all_slow + feeder.turnout.slow();
-        self.all_quick = self.all_quick + (feeder.turnout.counted() - feeder.turnout.slow());
+        self.all_slow = self.all_slow + feeder.devices.slow();
+        self.all_quick = self.all_quick + (feeder.devices.counted() - feeder.devices.slow());
         self.obeying = self.obeying + feeder.obeying;
-        self.wait = self.wait.max(feeder.turnout.longest_wait());
+        self.wait = self.wait.max(feeder.devices.longest_wait());
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
         // However few are heard, they say more of their feeder than other feeders do.
         let heard_w = (quick + slow).size();
@@ -99,10 +99,10 @@ pub struct Dispatcher {
     /// All that a standby needs to go on without a step.
     pub state: Dispatching,
     /// By the devices' word, unless there is no dispatch.
-    order: Option<f32>,
-    /// The last order other than 0. The gain is of its direction.
+    asked: Option<f32>,
+    /// The last activation other than 0. The gain is of its direction.
     way: f32,
-    /// The gain could not be measured since the order was last new.
+    /// The gain could not be measured since the activation was last new.
     is_ungauged: bool,
     /// It has never been measured on nearly all feeders, and takes the rest at their word.
     is_partial: bool,
@@ -116,10 +116,10 @@ pub struct Dispatcher {
 
 impl Default for Dispatcher {
     fn default() -> Self {
-        let (order, way, is_ungauged, is_partial, looks, exact, rounded, owed) = Default::default();
+        let (asked, way, is_ungauged, is_partial, looks, exact, rounded, owed) = Default::default();
         Self {
             state: Dispatching { gain: 1.0, lead: 0.0, reach: [0.0; 2] },
-            order,
+            asked,
             way,
             is_ungauged,
             is_partial,
@@ -132,38 +132,38 @@ impl Default for Dispatcher {
 }
 
 impl Dispatcher {
-    /// The offset for a dispatch that needs this order by the devices' word.
-    pub fn offset(&mut self, order: Option<f32>) -> i16 {
-        let Some(order) = order else {
+    /// The offset for a dispatch that needs this activation by the devices' word.
+    pub fn offset(&mut self, asked: Option<f32>) -> i16 {
+        let Some(asked) = asked else {
             *self = Self::default();
             return 0;
         };
-        if order != 0.0 && std::mem::replace(&mut self.way, order) * order < 0.0 {
+        if asked != 0.0 && std::mem::replace(&mut self.way, asked) * asked < 0.0 {
             self.state.gain = 1.0;
         }
-        self.order = Some(order);
-        self.exact = FULL * (order / self.state.gain + self.state.lead).clamp(-1.0, 1.0);
+        self.asked = Some(asked);
+        self.exact = FULL * (asked / self.state.gain + self.state.lead).clamp(-1.0, 1.0);
         let owed = if self.exact != 0.0 && self.exact.abs() < COARSE { self.owed } else { 0.0 };
         self.rounded = (self.exact + owed).round();
         self.rounded as i16
     }
 
     pub fn is_idle(&self) -> bool {
-        self.order.is_none()
+        self.asked.is_none()
     }
 
     /// Call it ten times a second. Slow devices fall back while the region `is_ignored`.
     pub fn follow(&mut self, elapsed: Duration, delivery: &Delivery, is_ignored: bool) {
         let owed = self.owed + (self.exact - self.rounded) * elapsed.div_duration_f32(ROUNDING);
         self.owed = owed.clamp(-0.5, 0.5);
-        let (order, closed) =
-            (self.order.unwrap_or(0.0).clamp(-1.0, 1.0), elapsed.div_duration_f32(SLOWEST).min(1.0));
-        let held = if is_ignored { 0.0 } else { order };
+        let (asked, closed) =
+            (self.asked.unwrap_or(0.0).clamp(-1.0, 1.0), elapsed.div_duration_f32(SLOWEST).min(1.0));
+        let held = if is_ignored { 0.0 } else { asked };
         let [least, most] = self.state.reach.map(|it| it + closed * (held - it));
-        self.state.reach = [least.min(order), most.max(order)];
-        let [risen, fallen] = self.state.reach.map(|it| order - it);
+        self.state.reach = [least.min(asked), most.max(asked)];
+        let [risen, fallen] = self.state.reach.map(|it| asked - it);
 
-        self.is_ungauged |= risen.max(-fallen) >= NEW * order.abs();
+        self.is_ungauged |= risen.max(-fallen) >= NEW * asked.abs();
         let unmeasured = delivery.unmeasured.swing.size() / delivery.obeying.size().max(1.0);
         let is_partial =
             (self.is_partial || self.state.gain == 1.0) && (1.0 - WHOLE..=0.5).contains(&unmeasured);
@@ -177,18 +177,18 @@ impl Dispatcher {
 
         let (Delivery { slow, all_quick, all_slow, .. }, Dispatching { gain, lead, .. }) =
             (delivery, self.state);
-        let lead = match slow.swing.towards(order) {
+        let lead = match slow.swing.towards(asked) {
             0.0 => lead * (1.0 - closed),
             heard_w => {
                 let lacking = (slow.aim_w - slow.delivered_w / gain) / heard_w;
-                lacking * (all_slow.towards(order) / all_quick.towards(order).max(1.0)).min(MOST_FEEDBACK)
+                lacking * (all_slow.towards(asked) / all_quick.towards(asked).max(1.0)).min(MOST_FEEDBACK)
             }
         };
         // It only ever adds to a change, and fades with it, so errors of the baselines leave no lasting lead.
         self.state.lead = lead.clamp(MOST_LEAD * fallen / gain, MOST_LEAD * risen / gain);
     }
 
-    /// The nearest gain that explains what devices give by some order of late, if they have settled. Those of `trusted` give their aim.
+    /// The nearest gain that explains what devices give by some activation of late, if they have settled. Those of `trusted` give their aim.
     fn measured_gain(
         &mut self,
         Delivery { quick, slow, obeying, wait, .. }: &Delivery,
@@ -196,7 +196,7 @@ impl Dispatcher {
     ) -> Option<f32> {
         let aim_w = quick.aim_w + slow.aim_w + trusted.aim_w;
         let heard_w = (quick.swing + slow.swing + trusted.swing).towards(aim_w).max(1.0);
-        // Devices that seem to move against the order may have meters with a reversed sign, so they cause no shortfall.
+        // Devices that seem to move against the activation may have meters with a reversed sign, so they cause no shortfall.
         let (net_w, against_w) = (
             quick.delivered_w + slow.delivered_w + trusted.aim_w,
             (quick.moved + slow.moved).towards(-aim_w),
@@ -212,7 +212,7 @@ impl Dispatcher {
             self.looks[..SECOND].iter().all(|it| (it.delivered / it.aim - gain).abs() <= SETTLED * gain);
         let is_measured = heard_w >= WHOLE * obeying.towards(aim_w)
             && self.looks.iter().all(|it| it.aim * look.aim.signum() >= LEAST_MEASURED);
-        // An earlier order explains nothing once devices have had their wait for a steady one, and have moved away from it.
+        // An earlier activation explains nothing once devices have had their wait for a steady one, and have moved away from it.
         let recent = &self.looks[..(SECOND + wait.as_millis() as usize / 100).min(LOOKS)];
         let is_steady = recent.iter().all(|it| (it.aim / look.aim - 1.0).abs() <= SETTLED);
         let is_left =
@@ -222,7 +222,7 @@ impl Dispatcher {
             gains.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)]);
         (is_settled && is_measured && (GAINS[0]..=GAINS[1]).contains(&gain))
             .then(|| self.state.gain.clamp(least, most))
-            // Under a steady order, no earlier one keeps the gain further from the devices' word than it now shows.
+            // Under a steady activation, no earlier one keeps the gain further from the devices' word than it now shows.
             .map(|nearest| if is_steady { gain.clamp(nearest.min(1.0), nearest.max(1.0)) } else { nearest })
     }
 }

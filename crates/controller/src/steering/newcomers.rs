@@ -1,7 +1,7 @@
 //! The push on a feeder whose counted headroom has just grown.
 //!
-//! All devices of a feeder get one order. The earlier ones may be slow to let go of their room, or may have just lost
-//! their links and keep the old order for its hold. So the push starts again from the room that is free, and rises as
+//! All devices of a feeder get one activation. The earlier ones may be slow to let go of their room, or may have just lost
+//! their links and keep the old activation for its hold. So the push starts again from the room that is free, and rises as
 //! loads show more. The price is a dip, which `journal/bugs/newcomers-overload-beside-lost-link.md` measures.
 
 use nordlicht_core::Mono;
@@ -49,7 +49,7 @@ pub struct Newcomers {
 }
 
 impl Newcomers {
-    /// Adds `more_w` of headroom to any that is still `waiting`. `None` if the full order fits.
+    /// Adds `more_w` of headroom to any that is still `waiting`. `None` if the full activation fits.
     pub fn join(waiting: Option<Self>, now: Mono, room: Room, more_w: f32) -> Option<Self> {
         let earlier =
             waiting.map(|it| it.earlier).filter(|it| now < it.1).unwrap_or((room, now + HOLD + ROUND));

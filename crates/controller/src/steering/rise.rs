@@ -44,7 +44,7 @@ impl Rise {
         Self { demand, per_s, over: if load > 1.0 { self.over + elapsed } else { Duration::ZERO } }
     }
 
-    /// What to add to the demand of a load of this age: its rise until a load as old can show what an order has done.
+    /// What to add to the demand of a load of this age: its rise until a load as old can show what an activation has done.
     /// Devices may `wait` so long before they act.
     pub fn ahead(self, age: Duration, wait: Duration) -> f32 {
         let age = age.min(LASTING);

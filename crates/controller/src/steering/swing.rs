@@ -1,11 +1,11 @@
-//! Headroom in a form to calculate with. An order is a share of it here, from -1 to 1.
+//! Headroom in a form to calculate with. An activation is a share of it here, from -1 to 1.
 
 use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
 use nordlicht_core::message::power::Headroom;
 
-/// The watts that some devices give at an order of 1, and take at -1.
+/// The watts that some devices give at an activation of 1, and take at -1.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Swing {
     pub up: f32,
@@ -13,14 +13,14 @@ pub struct Swing {
 }
 
 impl Swing {
-    /// The side on which an order of this sign draws.
+    /// The side on which an activation of this sign draws.
     pub fn towards(self, sign: f32) -> f32 {
         if sign < 0.0 { self.down } else { self.up }
     }
 
-    /// The watts that an order gives.
-    pub fn at(self, order: f32) -> f32 {
-        order * self.towards(order)
+    /// The watts that an activation gives.
+    pub fn at(self, activation: f32) -> f32 {
+        activation * self.towards(activation)
     }
 
     /// The mean of so many devices.

@@ -52,21 +52,21 @@ mod tests {
     use nordlicht_core::message::power::Headroom;
 
     use super::*;
-    use crate::steering::turnout::Turnout;
+    use crate::steering::counted::CountedDevices;
 
     /// Of 100 counted devices, 90 are heard. 10 more are silent and have lost their tickets. Each has 3 kW of headroom.
     #[test]
     fn an_old_gateways_devices_count_once_however_often_its_load_is_passed_on() {
         let headroom = |devices: i64| Headroom { up_w: 3000 * devices, down_w: 0 };
-        let mut turnout = Turnout::default();
-        (turnout.claims.seats, turnout.claims.headroom[0]) = (100, headroom(100));
+        let mut devices = CountedDevices::default();
+        (devices.claims.seats, devices.claims.headroom[0]) = (100, headroom(100));
         let silent = Silent { devices: 20, headroom: headroom(20), draw_w: 40_000, ..Silent::default() };
         let mut old = UnjoinedLoad { devices: 90, silent, ..UnjoinedLoad::default() };
         old.quick.headroom = headroom(90);
 
-        let load = paired(&old.into(), &turnout.claims);
-        assert_eq!(paired(&load, &turnout.claims), load);
-        assert_eq!((turnout.unheard(&load).up, turnout.quiet_voters(&load)), (30_000.0, 10));
-        assert_eq!(turnout.unheard_w(&load)[0], 40_000.0);
+        let load = paired(&old.into(), &devices.claims);
+        assert_eq!(paired(&load, &devices.claims), load);
+        assert_eq!((devices.unheard(&load).up, devices.quiet_voters(&load)), (30_000.0, 10));
+        assert_eq!(devices.unheard_w(&load)[0], 40_000.0);
     }
 }

@@ -246,7 +246,7 @@ fn a_feeder_that_all_devices_have_left_is_not_limited() {
         let roster = Roster::numbered(&[enrolled, DEVICES], 1);
         steering.configure(now, 0, &roster, &Settings::new(1, Droop::default()));
         steering.on_load(now, time, &Load { time, devices: DEVICES, power_w: 50_000_000, ..Load::default() });
-        let told = steering.order(now, time, Some(Asked { response: 300, offset: 0, share: 300 }));
+        let told = steering.decide(now, time, Some(Asked { response: 300, offset: 0, share: 300 }));
         assert_eq!(told.limits.len(), usize::from(enrolled > 0));
     }
 }

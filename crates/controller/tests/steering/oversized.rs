@@ -28,7 +28,7 @@ fn homes_w(response: i16, dispatch_w: Option<i64>) -> [i64; 2] {
     steering.on_returns(now, 0, (0..).zip(all).map(return_of).map(|it| Return { round: 139, ..it }));
     steering.follow(now, None, |_| [0.0; 2]);
     let asked = Asked { response, offset: steering.offset(dispatch_w), share: response };
-    let told = steering.order(now, ClusterTime(now.0), Some(asked));
+    let told = steering.decide(now, ClusterTime(now.0), Some(asked));
     [(0, 19), (1, 20)].map(|(feeder, homes)| {
         let limit = told.limits.iter().find(|it| it.feeder == feeder);
         homes

@@ -21,7 +21,7 @@ pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
 
 /// The trailer of a list of loads: their gateway, and the map by which it owns their feeders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct Ownership {
     pub map_version: u64,
     pub gateway: u16,
 }
@@ -34,13 +34,13 @@ pub enum LoadList {
 }
 
 impl LoadList {
-    /// The loads, and the tenure of their gateway.
-    pub fn unpack(&self) -> (Vec<Load>, Option<Tenure>) {
+    /// The loads, and the ownership of their gateway.
+    pub fn unpack(&self) -> (Vec<Load>, Option<Ownership>) {
         match self {
             Self::Joined(loads) => loads.unpack(),
             Self::Unjoined(loads) => {
-                let (loads, tenure) = loads.unpack();
-                (loads.into_iter().map(Load::from).collect(), tenure)
+                let (loads, ownership) = loads.unpack();
+                (loads.into_iter().map(Load::from).collect(), ownership)
             }
         }
     }
@@ -74,7 +74,7 @@ pub fn of_regions<T: Copy>(all: &[(RegionId, T)], regions: &[RegionId]) -> Vec<T
 /// A receiver that `lacks` them gets them by its stream too.
 pub fn send_loads(
     loads: &[(RegionId, Load)],
-    tenure: Tenure,
+    ownership: Ownership,
     to: &Receivers,
     lacks: impl Fn(&NodeId) -> bool,
     out: &mut Outbox,
@@ -83,7 +83,7 @@ pub fn send_loads(
     sorted.sort_by_key(|(region, _)| *region);
     for of_region in sorted.chunk_by(|one, next| one.0 == next.0) {
         let region = of_region[0].0;
-        for loads in Packed::with_trailer(of_region.iter().map(|(_, load)| *load), &tenure) {
+        for loads in Packed::with_trailer(of_region.iter().map(|(_, load)| *load), &ownership) {
             for (node, _) in to.iter().filter(|(_, regions)| regions.binary_search(&region).is_ok()) {
                 out.send(*node, Message::Control(ControlMessage::Loads { region, loads: loads.clone() }));
                 if lacks(node) {
@@ -138,12 +138,12 @@ mod tests {
                 gone: part,
             },
         };
-        let tenure = Tenure { map_version: u64::MAX, gateway: u16::MAX };
-        let lists = Packed::with_trailer([load; 20], &tenure);
+        let ownership = Ownership { map_version: u64::MAX, gateway: u16::MAX };
+        let lists = Packed::with_trailer([load; 20], &ownership);
         assert_eq!(Vec::from_iter(lists.iter().flat_map(Packed::iter)), [load; 20]);
-        assert_eq!(Packed::lists([load])[0].unpack::<Tenure>(), (vec![load], None));
+        assert_eq!(Packed::lists([load])[0].unpack::<Ownership>(), (vec![load], None));
         for loads in lists {
-            assert_eq!(loads.unpack(), (loads.iter().collect(), Some(tenure)));
+            assert_eq!(loads.unpack(), (loads.iter().collect(), Some(ownership)));
             assert_eq!(LoadList::Joined(loads.clone()).first(), Some((load.feeder, load.time)));
             let message = Message::Control(ControlMessage::Loads { region: RegionId::MAX, loads });
             assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);

@@ -3,7 +3,7 @@
 use nordlicht_wire::FeederId;
 use rustc_hash::FxHashMap;
 
-use super::{LoadList, Tenure};
+use super::{LoadList, Ownership};
 use crate::ClusterMap;
 use crate::message::control::Load;
 
@@ -11,11 +11,12 @@ use crate::message::control::Load;
 ///
 /// A gateway that has missed its deposition goes on sending loads, in which the devices that have left it look silent.
 #[derive(Default)]
-pub struct Owners(FxHashMap<FeederId, Tenure>);
+pub struct Owners(FxHashMap<FeederId, Ownership>);
 
 impl Owners {
-    fn admits(&mut self, map: &ClusterMap, feeder: FeederId, sender: Tenure) -> bool {
-        let placed = map.placement(feeder).map(|it| Tenure { map_version: map.version, gateway: it.owner });
+    fn admits(&mut self, map: &ClusterMap, feeder: FeederId, sender: Ownership) -> bool {
+        let placed =
+            map.placement(feeder).map(|it| Ownership { map_version: map.version, gateway: it.owner });
         let newest = self.0.entry(feeder).or_insert(sender);
         for other in placed.into_iter().chain([sender]) {
             *newest = std::cmp::max_by_key(other, *newest, |it| it.map_version);
@@ -51,7 +52,7 @@ mod tests {
         };
         let mut owners = Owners::default();
         let mut is_taken = |map: ClusterMap, map_version, gateway| {
-            let lists = Packed::with_trailer([Load::default()], &Tenure { map_version, gateway });
+            let lists = Packed::with_trailer([Load::default()], &Ownership { map_version, gateway });
             !owners.sift(&map, &LoadList::Joined(lists[0].clone())).is_empty()
         };
         assert!(is_taken(map(5, 0), 3, 0), "an owner needs no new map");

@@ -1,4 +1,4 @@
-//! Reads from the log what an owner's [summaries](crate::intake::summaries) and [loads](crate::feeder::Heritage) lack.
+//! Reads from the log what an owner's [summaries](crate::intake::summaries) and [loads](crate::feeder::SuccessorNotes) lack.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

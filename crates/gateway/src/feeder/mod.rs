@@ -3,10 +3,10 @@
 mod agreement;
 mod copy;
 mod entry;
-mod heritage;
 mod intervals;
 mod ledger;
 mod owned;
+mod successor_notes;
 mod withheld;
 
 use std::collections::BTreeSet;
@@ -14,7 +14,6 @@ use std::io;
 
 use copy::{CatchingUp, Cutoff, Unshared};
 pub use entry::{Claims, Entry};
-pub use heritage::{Heritage, Search};
 use itertools::Itertools;
 pub use ledger::{Ledger, Merged};
 use nordlicht_core::catalogue::settled_before;
@@ -23,6 +22,7 @@ use nordlicht_runtime::{prefetch_all, preload};
 use nordlicht_store::{Gain, Reader, Span};
 use nordlicht_wire::{FeederId, Seat, Window};
 pub use owned::Owned;
+pub use successor_notes::{Search, SuccessorNotes};
 use withheld::Withheld;
 
 use crate::replication::offers::Scope;
@@ -134,7 +134,7 @@ pub struct Feeder {
     pub cutoff: Cutoff,
     pub unshared: Unshared,
     pub catching_up: CatchingUp,
-    pub heritage: Heritage,
+    pub notes: SuccessorNotes,
     is_listed: bool,
 }
 
@@ -143,7 +143,7 @@ impl Feeder {
     fn is_blank(&self, now: Mono) -> bool {
         self.role.taking().is_none()
             && self.ledger.is_empty()
-            && !self.heritage.has_reports()
+            && !self.notes.has_reports()
             && self.withheld.is_empty()
             && self.unshared.is_empty()
             && self.catching_up.is_over()
@@ -261,7 +261,7 @@ impl Feeders {
             let feeder = &mut self.all[usize::from(*id)];
             feeder.is_listed = !feeder.is_blank(now);
             if !feeder.is_listed {
-                feeder.heritage = Heritage::default();
+                feeder.notes = SuccessorNotes::default();
             }
             feeder.is_listed
         });

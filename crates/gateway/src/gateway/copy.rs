@@ -64,7 +64,7 @@ impl Gateway {
                     return;
                 }
                 if self.doubt.on_doubt(from.index, id) {
-                    self.return_heritage(from.index, out);
+                    self.return_notes(from.index, out);
                     self.fetcher.forget_source(from.index);
                     self.compare_again(|copy| copy == from.index);
                     self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });

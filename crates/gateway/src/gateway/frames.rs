@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_core::loads::Tenure;
+use nordlicht_core::loads::Ownership;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Join, Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
@@ -182,7 +182,7 @@ impl Gateway {
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
             Some(load)
         });
-        self.live.send_loads(loads, Tenure { map_version: map.version, gateway: self.me.index }, out);
+        self.live.send_loads(loads, Ownership { map_version: map.version, gateway: self.me.index }, out);
     }
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.

@@ -4,7 +4,6 @@ mod commit;
 mod copy;
 mod enrolment;
 mod frames;
-mod heritage;
 mod lane;
 mod placement;
 mod recalls;
@@ -13,6 +12,7 @@ mod report;
 mod reseating;
 mod rhythm;
 mod sealed;
+mod successor_notes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -194,7 +194,7 @@ impl Gateway {
                 self.live.on_lacking_loads(from)
             }
             (Role::Gateway, Message::Power(PowerMessage::Silent { feeder, seats })) => {
-                self.feeders.of(feeder).heritage.on_told(now, seats);
+                self.feeders.of(feeder).notes.on_told(now, seats);
             }
             (Role::Relay, Message::Census(CensusMessage::Excerpts { asked, feeders })) => {
                 self.on_excerpts(now, from.index, asked, &feeders);
@@ -359,7 +359,7 @@ impl Gateway {
         }
         self.read_registers(now, phase.is_some(), out);
         if let Some(phase) = phase {
-            self.pass_heritage(now, time, out);
+            self.pass_notes(now, time, out);
             self.send_loads(time, out);
             self.send_power(time, out);
             self.end_handovers(time);

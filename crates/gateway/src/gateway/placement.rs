@@ -104,10 +104,9 @@ impl Gateway {
 
     pub(super) fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
         let feeder = self.feeders.of(id);
-        feeder.heritage.due = 0;
+        feeder.notes.due = 0;
         // A successor that was its copy has been told.
-        feeder.heritage.owes_all |=
-            feeder.role.partner().is_none_or(|(partner, _)| partner != placement.owner);
+        feeder.notes.owes_all |= feeder.role.partner().is_none_or(|(partner, _)| partner != placement.owner);
         if let Some((partner, _)) = feeder.role.partner() {
             feeder.cutoff.on_move(now);
             self.offers.withdraw(partner);

@@ -1,7 +1,7 @@
 //! What each of a feeder's devices has last reported, read and claimed, and the sums of that: its load now, and its power in each
 //! window.
 //!
-//! A new owner [inherits](crate::feeder::Heritage) the reports and the silent devices, and reads the claims from the relays.
+//! A new owner [inherits](crate::feeder::SuccessorNotes) the reports and the silent devices, and reads the claims from the relays.
 
 use nordlicht_core::message::census::Excerpt;
 use nordlicht_core::message::control::Load;

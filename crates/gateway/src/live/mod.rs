@@ -20,7 +20,7 @@ use std::ops::Range;
 
 pub use baselines::Baselines;
 pub use latest::{Latest, MAX_SEATS, Paired};
-use nordlicht_core::loads::{Receivers, Tenure, of_regions, send_loads};
+use nordlicht_core::loads::{Ownership, Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
@@ -119,13 +119,13 @@ impl LiveView {
     }
 
     /// Call it ten times a second.
-    pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, tenure: Tenure, out: &mut Outbox) {
+    pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, ownership: Ownership, out: &mut Outbox) {
         self.heard.clear();
         let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
         let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
         send_loads(
             &Vec::from_iter(placed),
-            tenure,
+            ownership,
             &self.aggregators,
             |it| self.lacking.contains_key(it),
             out,

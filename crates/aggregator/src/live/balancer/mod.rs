@@ -12,7 +12,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
-use crate::live::delivery::Turnouts;
+use crate::live::delivery::RecentHeadroom;
 use crate::live::recent::Recent;
 use crate::window::balance::{Balance, Evidence, Watts};
 use crate::window::chunk::{ChunkKey, Logged, Row};
@@ -63,7 +63,7 @@ pub struct Balancer {
     /// Earlier windows are no longer open.
     closed: Window,
     pub missed: Missed,
-    pub turnouts: Turnouts,
+    pub recent_headroom: RecentHeadroom,
     /// Gateways send a window so many windows later, since its readings come in live batches.
     pub wait: u64,
 }
@@ -116,10 +116,10 @@ impl Balancer {
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
             let sums = Sums::of(open.feeders.iter().flatten());
-            self.turnouts.heard.insert(window, sums.offered.into_iter().sum());
+            self.recent_headroom.heard.insert(window, sums.offered.into_iter().sum());
             recent.revise_balance(window, balance(window, sums, recent));
         }
-        self.turnouts.forget(time.window());
+        self.recent_headroom.forget(time.window());
     }
 
     /// A command of this window has come, perhaps late. It holds in the next ones too.

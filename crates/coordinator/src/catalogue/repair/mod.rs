@@ -57,8 +57,8 @@ pub struct Repair {
 }
 
 /// What became of a file's need for another copy.
-enum Order {
-    Given,
+enum Copying {
+    Begun,
     /// Every gateway that could take it has enough to do.
     Later,
     Impossible,
@@ -198,11 +198,11 @@ impl Repair {
             // The archive is its other copy, so any gateway will do.
             let staying = if file.is_archived() && is_short { &[] } else { &staying[..] };
             match self.order_copy(file, (staying, is_short), &led, cluster, states) {
-                Order::Impossible => {}
-                order => {
+                Copying::Impossible => {}
+                copying => {
                     self.is_urgent |= is_urgent;
                     // Files that are safe must not hold the sweep back from those that aren't.
-                    return matches!(order, Order::Given) || !is_urgent;
+                    return matches!(copying, Copying::Begun) || !is_urgent;
                 }
             }
         }
@@ -218,7 +218,7 @@ impl Repair {
         led: &[u16],
         cluster: &Cluster,
         states: &States,
-    ) -> Order {
+    ) -> Copying {
         self.room.count(&cluster.catalogue, self.loads.iter().map(|(it, load)| (*it, load.bytes_in)));
         let sources = || file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
         let source_for = |target: u16| {
@@ -259,16 +259,16 @@ impl Repair {
         });
         let unready = Vec::from_iter(unready.map(|(gateway, _)| gateway));
         match best {
-            None => Order::Impossible,
-            Some(((true, true, _), ..)) if staying.len() >= 2 => Order::Impossible,
-            Some((_, true, ..)) => Order::Later,
-            Some(_) if self.room.awaits(&unready) => Order::Later,
-            Some((.., target, _)) if !self.room.take(target, file.seal.bytes) => Order::Later,
+            None => Copying::Impossible,
+            Some(((true, true, _), ..)) if staying.len() >= 2 => Copying::Impossible,
+            Some((_, true, ..)) => Copying::Later,
+            Some(_) if self.room.awaits(&unready) => Copying::Later,
+            Some((.., target, _)) if !self.room.take(target, file.seal.bytes) => Copying::Later,
             Some((.., target, source)) => {
                 let job = CopyJob { file: file.id, seal: file.seal, source };
                 self.count(&job, target);
                 self.copies.insert(file.id, (job, target));
-                Order::Given
+                Copying::Begun
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::live::{Latest, MAX_SEATS};
 const REPORTS_LAST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Heritage {
+pub struct SuccessorNotes {
     /// What it has been told, until it is the owner: the silent seats, and each seat's last report.
     silent: Vec<SilentSeat>,
     reports: Vec<[u32; 2]>,
@@ -34,7 +34,7 @@ pub struct Heritage {
     pub owes_all: bool,
 }
 
-impl Heritage {
+impl SuccessorNotes {
     /// Takes all silent seats, and new reports. Those have no reading.
     pub fn on_told(&mut self, now: Mono, mut seats: Vec<SilentSeat>) {
         self.expire(now);

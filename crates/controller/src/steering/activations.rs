@@ -10,21 +10,21 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
-/// A quick device has given most of an order this long after it was signed, and after the wait that it has stated.
+/// A quick device has given most of an activation this long after it was signed, and after the wait that it has stated.
 const PROMPT: Duration = Duration::from_millis(350);
 /// So has one that waits, whatever it has stated.
 const PATIENT: Duration = Duration::from_millis(2500);
 /// A load that is older than the rest of this says nothing of how devices follow.
 const KEPT: Duration = Duration::from_secs(8);
 
-/// The least and the most of some orders.
+/// The least and the most of some activations.
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
     pub least: f32,
     pub most: f32,
 }
 
-/// The orders that a load's devices may have been acting on.
+/// The activations that a load's devices may have been acting on.
 #[derive(Clone, Copy, Debug)]
 pub struct Recent {
     /// If they are quick, once they have waited as long as they say.
@@ -46,27 +46,27 @@ impl Recent {
     }
 }
 
-/// Each change with its time, the oldest first: the order of the devices that follow, and of those that overrule.
+/// Each change with its time, the oldest first: the activation of the devices that follow, and of those that overrule.
 #[derive(Clone, Default)]
 struct Changes(VecDeque<(Mono, [i16; 2])>);
 
 impl Changes {
-    fn note(&mut self, at: Mono, orders: [i16; 2]) {
-        if self.0.back().is_none_or(|last| last.1 != orders) {
-            self.0.push_back((at, orders));
+    fn note(&mut self, at: Mono, activations: [i16; 2]) {
+        if self.0.back().is_none_or(|last| last.1 != activations) {
+            self.0.push_back((at, activations));
         }
         while self.0.get(1).is_some_and(|next| next.0 + KEPT < at) {
             self.0.pop_front();
         }
     }
 
-    /// From `lead` before `sampled` until now. Before the first known order, any may have held.
+    /// From `lead` before `sampled` until now. Before the first known activation, any may have held.
     fn span(&self, sampled: Mono, lead: Duration, overruling: f32) -> Span {
         let mut span = Span { least: 1.0, most: -1.0 };
         for &(at, [follow, overrule]) in self.0.iter().rev() {
             let mean = f32::from(follow) + overruling * f32::from(overrule - follow);
-            let order = mean / f32::from(FULL_ACTIVATION);
-            span = Span { least: span.least.min(order), most: span.most.max(order) };
+            let activation = mean / f32::from(FULL_ACTIVATION);
+            span = Span { least: span.least.min(activation), most: span.most.max(activation) };
             if at + lead <= sampled {
                 return span;
             }
@@ -77,13 +77,13 @@ impl Changes {
 
 /// A region's. A feeder has a record of its own only while a limit sets it apart.
 #[derive(Default)]
-pub struct Orders {
+pub struct Activations {
     region: Changes,
     /// Each with the time when a command last named its limit.
     limited: BTreeMap<FeederId, (Mono, Changes)>,
 }
 
-impl Orders {
+impl Activations {
     /// Calls come in the order of their times, and `limits` in that of their feeders.
     pub fn note(&mut self, at: Mono, wanted: [i16; 2], limits: &[Limit]) {
         for limit in limits {

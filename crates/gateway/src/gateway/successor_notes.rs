@@ -1,4 +1,4 @@
-//! Passes each feeder's [`Heritage`](crate::feeder::Heritage) on, and takes it up.
+//! Passes each feeder's [`SuccessorNotes`](crate::feeder::SuccessorNotes) on, and takes it up.
 
 use std::collections::BTreeMap;
 
@@ -35,12 +35,12 @@ fn tell(to: u16, feeder: FeederId, seats: Vec<SilentSeat>, out: &mut Outbox) {
 
 impl Gateway {
     /// An owner takes what it was told, and tells its copy. One that hands over tells its successor. Call it before loads are summed.
-    pub(super) fn pass_heritage(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+    pub(super) fn pass_notes(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         let silent: u64 =
             self.feeders.all_owned().map(|it| u64::from(it.intake.headrooms.silent_devices)).sum();
         let (mut room, mut repeated) = (ALL_SEATS_A_SECOND / 5, 0);
-        for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
-            heritage.expire(now);
+        for (id, Feeder { role, notes, .. }) in self.feeders.iter_mut() {
+            notes.expire(now);
             let (heir, is_owner) = (role.partner(), role.as_owner().is_some());
             let (Some(owned), Some((heir, _))) = (role.taking_mut(), heir) else { continue };
             if owned.table_revision.is_none() {
@@ -49,34 +49,34 @@ impl Gateway {
             if !std::mem::replace(&mut owned.intake.headrooms.has_recovered, true) {
                 let seats = owned.intake.seats();
                 self.live.baselines.expire(time);
-                heritage.owes_all |= owned.intake.headrooms.inherit(self.live.baselines.of(id, time), seats);
+                notes.owes_all |= owned.intake.headrooms.inherit(self.live.baselines.of(id, time), seats);
             }
             // One that hands over may have been the owner only since the last call. It may be the copy now, so it forgets nothing.
-            if (is_owner || heritage.owes_all) && heritage.seats().next().is_some() {
-                let told = heritage.seats().map(|it| (it.seat, Latest::from_words(it.latest)));
+            if (is_owner || notes.owes_all) && notes.seats().next().is_some() {
+                let told = notes.seats().map(|it| (it.seat, Latest::from_words(it.latest)));
                 let seats = owned.intake.seats();
-                heritage.owes_all |= owned
+                notes.owes_all |= owned
                     .intake
                     .headrooms
                     .inherit(told.filter(|(_, it)| it.is_silent(time) || !it.has_reading()), seats);
                 if is_owner {
-                    heritage.forget();
+                    notes.forget();
                 }
             }
-            if heritage.owes_all && repeated < REPEATED_AT_ONCE {
+            if notes.owes_all && repeated < REPEATED_AT_ONCE {
                 repeated += owned.intake.headrooms.repeat_reports();
-                heritage.owes_all = false;
-                heritage.due = if is_owner { 0 } else { heritage.due };
+                notes.owes_all = false;
+                notes.due = if is_owner { 0 } else { notes.due };
             }
             let must_wait = room == 0 && is_owner && owned.intake.headrooms.silent_devices > 0;
-            if self.rhythm.beats >= heritage.due && !must_wait {
+            if self.rhythm.beats >= notes.due && !must_wait {
                 let mut seats = owned.intake.headrooms.silent(time);
                 let pause_s = (1 + seats.len() as u64 / SEATS_A_SECOND).min(LONGEST_PAUSE_S)
                     + if seats.is_empty() { 0 } else { silent / ALL_SEATS_A_SECOND };
                 room = room.saturating_sub(seats.len() as u64);
                 // Later in a handover, the devices that have left would look silent.
-                heritage.due = if is_owner { self.rhythm.beats + pause_s * BEATS_A_SECOND } else { u64::MAX };
-                let had_silent = std::mem::replace(&mut heritage.has_told, !seats.is_empty());
+                notes.due = if is_owner { self.rhythm.beats + pause_s * BEATS_A_SECOND } else { u64::MAX };
+                let had_silent = std::mem::replace(&mut notes.has_told, !seats.is_empty());
                 seats.extend(owned.intake.headrooms.take_reports());
                 if had_silent || !seats.is_empty() {
                     tell(heir, id, seats, out);
@@ -98,14 +98,14 @@ impl Gateway {
     /// Those of the feeders that it owns, and those that it has been told.
     fn save_baselines(&mut self, time: ClusterTime) {
         let baselines = &mut self.live.baselines;
-        for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
+        for (id, Feeder { role, notes, .. }) in self.feeders.iter_mut() {
             if let Some(owned) = role.as_owner() {
                 let headrooms = &owned.intake.headrooms;
                 if headrooms.has_recovered {
                     baselines.keep(id, time, headrooms.latest().iter().copied(), &headrooms.silent(time));
                 }
-            } else if heritage.seats().next().is_some() {
-                let (reports, silent) = heritage.parts();
+            } else if notes.seats().next().is_some() {
+                let (reports, silent) = notes.parts();
                 baselines.keep(id, time, reports, silent);
             }
         }
@@ -115,12 +115,12 @@ impl Gateway {
     }
 
     /// For a gateway that has started again, and may still be the owner or the copy.
-    pub(super) fn return_heritage(&mut self, to: u16, out: &mut Outbox) {
-        for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
+    pub(super) fn return_notes(&mut self, to: u16, out: &mut Outbox) {
+        for (id, Feeder { role, notes, .. }) in self.feeders.iter_mut() {
             if role.partner().is_some_and(|(partner, _)| partner == to) {
-                heritage.owes_all = true;
-                if heritage.seats().next().is_some() {
-                    tell(to, id, heritage.seats().collect(), out);
+                notes.owes_all = true;
+                if notes.seats().next().is_some() {
+                    tell(to, id, notes.seats().collect(), out);
                 }
             }
         }
@@ -171,14 +171,14 @@ mod tests {
 
     fn hear_of(gateway: &mut Gateway, seats: &[SeatId]) {
         let seats = seats.iter().map(|&seat| SilentSeat { seat, latest: [3000, 0x101, 0, 0] }).collect();
-        gateway.feeders.of(0).heritage.on_told(NOW.0, seats);
+        gateway.feeders.of(0).notes.on_told(NOW.0, seats);
     }
 
     /// Each gateway that it tells a second later, with each seat.
     fn told(gateway: &mut Gateway) -> BTreeSet<(u16, SeatId)> {
         let (mut out, mut all) = (Outbox::default(), BTreeSet::new());
         gateway.rhythm.beats += BEATS_A_SECOND;
-        gateway.pass_heritage(NOW.0, NOW.1, &mut out);
+        gateway.pass_notes(NOW.0, NOW.1, &mut out);
         for (to, message) in out.0 {
             if let Message::Power(PowerMessage::Silent { seats, .. }) = message {
                 all.extend(seats.iter().map(|it| (to.index, it.seat)));
@@ -195,7 +195,7 @@ mod tests {
         assert_eq!(told(gateway), [].into());
         place(gateway, 3, [0, 3]);
         assert_eq!(told(gateway), [(3, 0), (3, 1)].into());
-        gateway.return_heritage(3, &mut Outbox::default());
+        gateway.return_notes(3, &mut Outbox::default());
         assert_eq!(told(gateway), [(3, 0), (3, 1)].into());
         hear_of(gateway, &[2]);
         assert!(told(gateway).contains(&(3, 2)));
@@ -213,6 +213,6 @@ mod tests {
     fn a_copy_keeps_reports_that_come_before_the_first_commit() {
         let gateway = &mut copy();
         gateway.feeders.sweep(NOW.0);
-        assert_eq!(gateway.feeders.of(0).heritage.seats().count(), 2);
+        assert_eq!(gateway.feeders.of(0).notes.seats().count(), 2);
     }
 }

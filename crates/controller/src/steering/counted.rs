@@ -27,7 +27,7 @@ pub struct Obeying {
 
 /// What the census and the votes say of one feeder's devices.
 #[derive(Default)]
-pub struct Turnout {
+pub struct CountedDevices {
     /// Of the devices that the commands count, each once.
     pub claims: Claims,
     /// No more than this can push. It is more than they claim while the census may have devices twice.
@@ -36,7 +36,7 @@ pub struct Turnout {
     pub voting: Option<f32>,
 }
 
-impl Turnout {
+impl CountedDevices {
     pub fn counted(&self) -> Swing {
         self.claims.total().into()
     }

@@ -37,7 +37,7 @@ struct Heard {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenure {
+pub struct Candidacy {
     phase: Phase,
     heard: BTreeMap<u16, Heard>,
     /// For the epoch being claimed or held: when each coordinator's newest granted request was sent.
@@ -47,7 +47,7 @@ pub struct Tenure {
     last_claimed: Epoch,
 }
 
-impl Tenure {
+impl Candidacy {
     pub fn held(&self, now: Mono) -> Option<Lease> {
         match self.phase {
             Phase::Holding(lease) if now < lease.until => Some(lease),
