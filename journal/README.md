@@ -153,6 +153,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The roster never goes back](roster-never-goes-back.md)
 - [Previews of orders](previews.md)
 - [The coordinator in three crates](coordinator-crates.md)
+- [Names, invariants, and the end of running beside 0.5.0](names-and-invariants.md)
 
 ## Placement and overload
 

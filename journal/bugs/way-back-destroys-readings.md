@@ -8,6 +8,6 @@
 
 **Fix.** [The file that names a folder's format](../folders-prove-what-they-are.md) is one that 0.4 and 0.5.0 already refuse. No other file is created or written until it is there.
 
-**Test.** `a_folder_names_its_format_as_earlier_releases_refuse_it` in the runtime. The tester's case plays the real 0.4.
+**Test.** `a_folder_names_its_format_as_earlier_releases_refuse_it` in the runtime. The tester's case, which played the real 0.4, was deleted in 0.6.
 
 **Cost.** 0.5.0 refuses the folder too, so a node goes back only with an empty one. Folders that 0.4 has already harmed are not mended.

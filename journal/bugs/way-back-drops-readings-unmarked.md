@@ -19,5 +19,5 @@ The folders of format 5 that had been set aside still gave all 240 under this re
 
 **Since 0.6,** copies of the folders no longer pass for the [committed ones](../committed-folders.md), so the same mistake under this release makes the nodes wait. An older release still can't know.
 
-**Tests:** the case of this name plays both worlds under this release: copies from an earlier moment, and a power cut at that moment. `way-back-names-its-loss` plays the manual's way, by name, with a binary of 0.5 in `NORDLICHT_0_5`.
+**Tests:** the case of this name plays both worlds under this release: copies from an earlier moment, and a power cut at that moment. `way-back-names-its-loss` plays the manual's way, by name, with a binary of 0.5.1 in `NORDLICHT_0_5_1`.
 The forbidden way to 0.5.0 once left 1,893 readings missing from pages that were not `stale`.

@@ -1,6 +1,6 @@
-"""A cluster of 0.5.0 is upgraded, rotates its command key, and goes back by upgrading.md. The devices must obey again.
+"""A cluster of 0.5.1 is upgraded, rotates its command key, and goes back by upgrading.md. The devices must obey again.
 
-It needs release 0.5.0 in $NORDLICHT_0_5. It puts the old `admin/` back if the manual says so. The control never does.
+It needs release 0.5.1 in $NORDLICHT_0_5_1. It puts the old `admin/` back if the manual says so. The control never does.
 """
 
 import os
@@ -16,8 +16,8 @@ from ..case import ROOT, Stage, Wrong, case_by_name, need, verdict
 
 @case_by_name(cores=2)
 def way_back_undoes_rotation(stage: Stage) -> Wrong | None:
-    need("NORDLICHT_0_5" in os.environ, "NORDLICHT_0_5 names no binary")
-    old = Path(os.environ["NORDLICHT_0_5"])
+    need("NORDLICHT_0_5_1" in os.environ, "NORDLICHT_0_5_1 names no binary")
+    old = Path(os.environ["NORDLICHT_0_5_1"])
     cluster, fleet = Stage(old, stage.folder).started([3, 3])
     shutil.copytree(cluster.dir / "admin", stage.folder / "admin")
     backup = back_up(cluster)

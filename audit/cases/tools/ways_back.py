@@ -1,11 +1,11 @@
-"""A cluster is upgraded, and taken back to its old release. The controls restore its backup under the new one."""
+"""A cluster is upgraded, and taken back to its old release. The control restores its backup under the new one."""
 
 import os
 import shutil
 import time
 from pathlib import Path
 
-from harness import Deployment, Fleet, wait_for, within
+from harness import Deployment, Fleet, wait_for
 from harness.procedures import restore_on_new_disks, stop_all
 from harness.readings import page
 
@@ -18,13 +18,13 @@ def upgrade(stage: Stage, cluster: Deployment) -> None:
     cluster.cli("init", str(stage.folder / "cluster.toml"))
 
 
-def upgraded(stage: Stage, variable: str) -> tuple[Deployment, Fleet, Path, bytes]:
+def upgraded(stage: Stage) -> tuple[Deployment, Fleet, Path, bytes]:
     """A stopped cluster whose readings are all from after the upgrade, its old release, and the backup of that.
 
     The `admin` and `nodes` of that time are in the stage's folder.
     """
-    need(variable in os.environ, f"{variable} names no binary")
-    old = Path(os.environ[variable])
+    need("NORDLICHT_0_5_1" in os.environ, "NORDLICHT_0_5_1 names no binary")
+    old = Path(os.environ["NORDLICHT_0_5_1"])
     cluster = Deployment.init(old, stage.folder, [10] * 3)
     cluster.start()
     cluster.wait_until_healthy()
@@ -51,8 +51,8 @@ def go_back(stage: Stage, cluster: Deployment, old: Path) -> None:
 
 @case_by_name(cores=2)
 def way_back_names_its_loss(stage: Stage) -> Wrong | None:
-    """Back to 0.5, in $NORDLICHT_0_5, by the manual's way. No acked reading may be missing from a sound page."""
-    cluster, fleet, old, backup = upgraded(stage, "NORDLICHT_0_5")
+    """Back to 0.5.1, in $NORDLICHT_0_5_1, by the manual's way. No acked reading may be missing from a sound page."""
+    cluster, fleet, old, backup = upgraded(stage)
     acked = {id: set(times) for id, times in fleet.saved.items()}
     if not stage.control:
         for name in cluster.nodes:
@@ -66,39 +66,3 @@ def way_back_names_its_loss(stage: Stage) -> Wrong | None:
     pages = {id: page(cluster, id, times) for id, times in acked.items()}
     gone = sum(len(acked[id] - {row["time"] for row in it["readings"]}) for id, it in pages.items() if not it["stale"])
     return verdict(not gone, f"{gone} acked readings are missing from pages that are not stale")
-
-
-@case_by_name(cores=2)
-def way_back_destroys_readings(stage: Stage) -> Wrong | None:
-    """Back to 0.4, in $NORDLICHT_0_4, by the changelog's way, and up again. No acked reading may be lost.
-
-    It is right too if the nodes of 0.4 refuse their folders, and so harm nothing.
-    """
-    cluster, fleet, old, backup = upgraded(stage, "NORDLICHT_0_4")
-    if not stage.control:
-        go_back(stage, cluster, old)
-    try:
-        restore_on_new_disks(cluster, backup)
-        cluster.order("resume")
-        time.sleep(20)
-    except TimeoutError:
-        need(cluster.crashed(), "no node has refused its folder")
-
-    upgrade(stage, cluster)
-    acked = {id: set(times) for id, times in fleet.saved.items()}
-    cluster.start()
-    fleet.switch_on(range(30))
-    fleet.collect(10)
-
-    def lost() -> int:
-        return sum(len(it - {row["time"] for row in page(cluster, id, it)["readings"]}) for id, it in acked.items())
-
-    within(20, lambda: not lost())
-    print(cluster.cli("status"))
-    stale = sum(page(cluster, id, it)["stale"] for id, it in acked.items())
-    count, losses = lost(), len(cluster.status()["losses"])
-    return verdict(
-        not count,
-        f"{count} of {sum(map(len, acked.values()))} acked readings are gone; {stale} of 30 pages are stale, "
-        f"and status names {losses} losses",
-    )
