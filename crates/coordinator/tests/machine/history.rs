@@ -193,6 +193,7 @@ fn force_removes_no_running_gateway_that_has_the_only_copy_in_its_site() {
     map.placements.iter_mut().for_each(|it| (it.owner, it.copy) = (0, 2));
     let catalogue = std::sync::Arc::make_mut(&mut cluster.catalogue);
     catalogue.tenures = Default::default();
+    catalogue.follow(catalogue.version, Default::default(), &map.placements);
     let files = Vec::from_iter(catalogue.files().map(|file| file.id));
     let changes = [0, 2].map(|gateway| Change::Copied { gateway, files: files.clone() }).into();
     catalogue.apply(catalogue.version, &Edit { basis: catalogue.version, at: Default::default(), changes });
