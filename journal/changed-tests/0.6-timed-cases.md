@@ -1,6 +1,6 @@
 # Cases that left CI, and cases that now poll
 
-[The decision](../a-gate-that-survives-stalls.md) has the reasons and the runs. These changes have had no second reader yet.
+[The decision](../a-gate-that-survives-stalls.md) has the reasons and the runs. [A second reader](0.6-stalls-verdict.md) has checked these changes.
 
 ## Moved from CI to `audit/run`
 
