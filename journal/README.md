@@ -214,7 +214,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A review by reading](review.md)
 - [Tests that fail by chance](flaky-tests.md)
 - [Fault tests and judges that changed since 0.3.0](changed-tests.md)
-- [Where the documents disagreed](contradictions.md), and [a shorter manual](manual.md)
+- [Where the documents disagreed](contradictions.md), [a shorter manual](manual.md), and [a new reader's walk](a-new-readers-walk.md)
 - [Stories: enrolments, restores and wrong folders under one oracle](stories.md)
 - [The outside check of 0.6: power and answers](checks-of-0.6-power.md)
 - [The outside check of 0.6: saved readings](checks-of-0.6-saved.md)
