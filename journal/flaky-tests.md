@@ -51,3 +51,10 @@ The agent once vanished without a line in its log, and its exit status was not k
 
 The timeouts of `orders_commit_on_disks_that_have_all_but_failed` were [a bug](bugs/slow-disks-elect-nobody.md), which a stall brings out.
 `a_gateway_with_hot_feeders_is_relieved` runs on simulated clocks with a fixed seed, so no stall can fail it.
+
+## One timeout without a cause
+
+`megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators` once timed out on "the same megawatts", on four cores that it shared with four clusters and a simulation. The nodes' logs were not kept.
+It did not recur in 8 copies at once on four cores, nor in 12 with stalls of up to 2.5 s. Of those 12, five were too starved to get control at their start, and one was cut short. No node panicked.
+
+Two guesses, from reading. The test takes its first figures 2 s after their windows, when a late command can still change the reserve at the same coverage. And it waits for the gateways' files, but not for the controllers' logbooks, which the reserve needs too.
