@@ -31,7 +31,7 @@ pub enum Command {
 
 #[derive(clap::Subcommand)]
 pub enum Export {
-    /// Every acked reading, or every revision of a window, once and as it comes
+    /// Every acked reading, once and as it comes, or each window whenever it has changed
     #[command(long_flag = "follow")]
     Follow(follow::Options),
     /// Every saved reading, once

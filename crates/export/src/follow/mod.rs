@@ -1,4 +1,4 @@
-//! `nordlicht export --follow`: every acked reading, or every revision of a window, once and as it comes.
+//! `nordlicht export --follow`: every acked reading, once and as it comes, or each window whenever it has changed.
 //!
 //! The cluster keeps nothing for a follower. `journal/following.md` has the design and its rivals.
 
