@@ -11,12 +11,12 @@ mod legacy;
 mod machine;
 mod members;
 mod origin;
+#[cfg(test)]
+mod paused_tests;
 mod record;
 #[cfg(test)]
 mod replay_tests;
 mod rpc;
-#[cfg(test)]
-mod slow_disk_tests;
 mod stamp;
 mod store;
 mod task;

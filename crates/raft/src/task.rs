@@ -104,6 +104,8 @@ pub struct Task {
     outdone_by: Option<LogId>,
     /// The latest vote, and when it was first seen.
     ballot: (Option<Vote>, Instant),
+    /// The first committed entry that Raft has heard of since it started.
+    replay_until: Option<u64>,
     digest: watch::Receiver<Option<Digest>>,
     /// Those that the others have named since the last check.
     digests: BTreeMap<Index, Digest>,
@@ -148,6 +150,7 @@ impl Task {
             is_snapshot_due: false,
             complained: Instant::now(),
             ballot: (None, Instant::now()),
+            replay_until: None,
             digest: watch::channel(None).1,
             digests: BTreeMap::new(),
             checked: Instant::now(),
@@ -226,12 +229,16 @@ impl Task {
         self.may_vote_for(last_log) && !(undecided && self.guard.is_none())
     }
 
-    fn publish_leadership(&self) {
+    fn publish_leadership(&mut self) {
         let now = self.raft.as_ref().map_or((0, None), |raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
-            // After a restart, Raft names the leader on its disk, which may be long gone.
-            let leader = metrics.current_leader.filter(|_| metrics.cluster_committed.is_some());
+            // After a restart, Raft names the leader on its disk, which may be long gone. And whoever sees a leader
+            // takes the state for the cluster's, which it is not in the middle of the log's replay.
+            self.replay_until = self.replay_until.or(metrics.cluster_committed.map(|id| id.index));
+            let has_replayed = metrics.cluster_committed.is_some()
+                && metrics.last_applied.map(|id| id.index) >= self.replay_until;
+            let leader = metrics.current_leader.filter(|_| has_replayed);
             (metrics.vote.leader_id.term, leader.map(|index| index as u16))
         });
         if self.leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
@@ -472,6 +479,7 @@ impl Task {
             lock(&self.findings).start.begins = true;
         }
         (self.rival, self.digest) = (None, watch::channel(None).1);
+        self.replay_until = None;
         self.store.forming = false;
         self.state.send_replace(Arc::default());
         self.guard = Some(Guard::new(self.me, self.now(), self.coordinators.clone()));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Basis, ReadingPage, WindowPage};
 use nordlicht_core::Role;
+use nordlicht_raft::{LOG_FILE, LogContents};
 use nordlicht_wire::Window;
 
 use crate::cluster::{Cluster, Files, eventually, permit};
@@ -173,9 +174,21 @@ fn no_export_passes_for_whole_if_a_restore_has_found_no_roster() {
     }
 }
 
+/// Until the log says that a gateway has saved readings, a start waits for no device, and no time is tentative.
+fn await_devices_in_the_log(cluster: &Cluster) {
+    for coordinator in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
+        eventually("a gateway with readings in the log", || {
+            let bytes = std::fs::read(cluster.dir.data_path(coordinator).join(LOG_FILE)).ok()?;
+            let entries = format!("{:?}", LogContents::decode(&bytes).ok()?.0.entries);
+            entries.split("stocked: [").skip(1).any(|rest| !rest.starts_with(']')).then_some(())
+        });
+    }
+}
+
 #[test]
 fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    await_devices_in_the_log(&cluster);
     let saved = eventually("a reading", || {
         cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?.readings.first().map(|it| it.time)
     });
@@ -189,6 +202,7 @@ fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
 #[test]
 fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_restore() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    await_devices_in_the_log(&cluster);
     let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
     cluster.kill_devices();
     restore(&mut cluster, &backup);
@@ -198,6 +212,7 @@ fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_resto
 #[test]
 fn a_tentative_time_is_behind_without_any_restore() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    await_devices_in_the_log(&cluster);
     cluster.kill_devices();
     cluster.kill_all();
     start_and_expect_no_silent_end(&mut cluster);

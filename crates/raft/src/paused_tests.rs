@@ -1,7 +1,7 @@
-//! Three replicas on slow disks, in paused time. In real time, any stall of the machine would start an election.
+//! Three replicas in paused time, mostly on slow disks. In real time, any stall of the machine would start an election.
 
 use std::io;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
 use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Space};
@@ -9,6 +9,7 @@ use nordlicht_core::lock;
 use nordlicht_core::message::admin::Order;
 use nordlicht_state::{Command, State};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::replay_tests::{boot, found, order};
@@ -86,11 +87,14 @@ impl DiskFile for Gated<Box<dyn DiskFile>> {
 }
 
 struct Member {
+    task: JoinHandle<()>,
     inputs: mpsc::Sender<Input>,
     state: watch::Receiver<Arc<State>>,
     leadership: watch::Receiver<Leadership>,
+    /// The state at the moment when a leader was first named.
+    first_led_state: Arc<OnceLock<Arc<State>>>,
     store: Store,
-    gate: Arc<Gate>,
+    disk: Arc<Gated<MemoryDisk>>,
     fsync_began: Option<Instant>,
 }
 
@@ -98,12 +102,12 @@ impl Member {
     /// Waits for the disk's thread, while time stands still, until that thread is idle or within a slow fsync.
     fn settle_disk(&mut self, fsync: Duration) {
         loop {
-            if *lock(&self.gate.is_holding) {
+            if *lock(&self.disk.1.is_holding) {
                 if self.fsync_began.get_or_insert_with(Instant::now).elapsed() < fsync {
                     return;
                 }
                 self.fsync_began = None;
-                self.gate.release();
+                self.disk.1.release();
             } else if self.store.is_idle() {
                 return;
             }
@@ -119,40 +123,49 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Founds the cluster on quick disks, and then makes each fsync take this long.
-    async fn start(fsync_ms: u64) -> Self {
+    fn boot(disks: [Arc<Gated<MemoryDisk>>; 3], boot: u64) -> Self {
         let (senders, queues): (Vec<_>, Vec<_>) = (0..3).map(|_| mpsc::channel(QUEUE)).unzip();
-        let members = (0..).zip(queues).map(|(me, queue)| {
-            let (gate, peers) = (Arc::<Gate>::default(), senders.clone());
+        let members = (0..).zip(queues).zip(disks).map(|((me, queue), disk)| {
+            let ((new_state, state), (new_leadership, leadership)) =
+                (watch::channel(Arc::default()), watch::channel((0, None)));
+            let (peers, first_led_state) = (senders.clone(), Arc::<OnceLock<_>>::default());
+            let (seen_state, seen_leadership, first) =
+                (state.clone(), leadership.clone(), first_led_state.clone());
             let options = Options {
                 me,
-                boot: 1,
+                boot,
                 coordinators: (0..3).map(|index| (index, ([127, 0, 0, 1], 7000 + index).into())).collect(),
                 form: true,
-                disk: Arc::new(Gated(MemoryDisk::new(), gate.clone())),
+                disk: disk.clone(),
                 provenance: Provenance::default(),
                 post: Box::new(move |to, bytes| {
                     _ = peers[usize::from(to)].try_send(Input::Packet(me.into(), bytes));
                 }),
-                wake: Box::new(|| {}),
+                wake: Box::new(move || {
+                    if seen_leadership.borrow().1.is_some() {
+                        first.get_or_init(|| Arc::clone(&seen_state.borrow()));
+                    }
+                }),
             };
             let store = Store::open(options.disk.clone(), true, &options.provenance).unwrap();
-            let ((new_state, state), (new_leadership, leadership)) =
-                (watch::channel(Arc::default()), watch::channel((0, None)));
-            tokio::spawn(
-                Task::new(options, store.clone(), new_state, new_leadership, Arc::default()).run(queue),
-            );
+            let task = Task::new(options, store.clone(), new_state, new_leadership, Arc::default());
             Member {
+                task: tokio::spawn(task.run(queue)),
                 inputs: senders[usize::from(me)].clone(),
                 state,
                 leadership,
+                first_led_state,
                 store,
-                gate,
+                disk,
                 fsync_began: None,
             }
         });
-        let mut cluster =
-            Self { members: members.collect(), fsync: Duration::ZERO, next_mark: Instant::now() };
+        Self { members: members.collect(), fsync: Duration::ZERO, next_mark: Instant::now() }
+    }
+
+    /// Founds the cluster on quick disks, and then makes each fsync take this long.
+    async fn start(fsync_ms: u64) -> Self {
+        let mut cluster = Self::boot([(); 3].map(|()| Arc::new(Gated(MemoryDisk::new(), Arc::default()))), 1);
         cluster.until("a leader", |cluster| cluster.leader().is_some()).await;
         [boot(0, 1, None), boot(1, 1, None), boot(2, 1, None), found(3)]
             .into_iter()
@@ -215,6 +228,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         for member in &mut self.members {
+            member.task.abort();
             member.settle_disk(Duration::ZERO);
             member.store.close();
         }
@@ -261,5 +275,23 @@ async fn a_leader_is_elected_on_slow_disks_after_a_stall() {
         cluster.until("a new leader", |cluster| cluster.leader() > before).await;
         cluster.give_order(1);
         cluster.until("the order", |cluster| cluster.has_applied(1)).await;
+    }
+}
+
+/// A coordinator that took half of the log for all would see a cluster that never had devices, and ask none for the time.
+#[tokio::test(start_paused = true)]
+async fn after_a_blackout_no_leader_is_named_before_the_log_is_replayed() {
+    let mut cluster = Cluster::start(0).await;
+    (1..=100).for_each(|id| cluster.give_order(id));
+    cluster.until("the orders", |cluster| cluster.has_applied(100)).await;
+    for boot in 2..12 {
+        cluster.pass(Duration::from_secs(1)).await;
+        let disks = [0, 1, 2].map(|index| cluster.members[index].disk.clone());
+        drop(cluster);
+        cluster = Cluster::boot(disks, boot);
+        cluster.until("a leader", |cluster| cluster.leader().is_some()).await;
+        for member in &cluster.members {
+            assert!(member.first_led_state.get().unwrap().outcome(100).is_some(), "boot {boot}");
+        }
     }
 }
