@@ -44,7 +44,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (823)
+## Fixed or closed (824)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -263,6 +263,7 @@
 - [gateway-move-forgets-offline-load](bugs/gateway-move-forgets-offline-load.md): a site that draws 12 kW went offline, on a feeder of 20 kW that a setpoint held at 97%.
 - [gateway-restart-forgets-deaf-devices](bugs/gateway-restart-forgets-deaf-devices.md): a third of a region's batteries got no commands, and the others made up for them.
 - [good-copy-deleted](bugs/good-copy-deleted.md): a gateway returned with 100 rotten files after they had been copied again, and a good copy of each was deleted.
+- [half-replayed-log-trusts-wall-clocks](bugs/half-replayed-log-trusts-wall-clocks.md): After a blackout, a young cluster could trust the wall clocks without asking its devices
 - [handover-leaves-window-short](bugs/handover-leaves-window-short.md): a feeder's owner was restarted in good order.
 - [handover-slips](bugs/handover-slips.md): in seed 1017976 a change of frequency went out 51 ms late, from a successor.
 - [healed-site-halves-feeder](bugs/healed-site-halves-feeder.md): A setpoint holds a feeder at its limit.

@@ -52,6 +52,8 @@ The agent once vanished without a line in its log, and its exit status was not k
 The timeouts of `orders_commit_on_disks_that_have_all_but_failed` were [a bug](bugs/slow-disks-elect-nobody.md), which a stall brings out.
 `a_gateway_with_hot_feeders_is_relieved` runs on simulated clocks with a fixed seed, so no stall can fail it.
 
+Stalls every 4 s then brought out [a second bug](bugs/half-replayed-log-trusts-wall-clocks.md), in a test of `orders`.
+
 ## One timeout without a cause
 
 `megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators` once timed out on "the same megawatts", on four cores that it shared with four clusters and a simulation. The nodes' logs were not kept.
