@@ -24,3 +24,7 @@ Cargo plays its 106 test binaries in turn. Those that only compute end on one or
 
 The build, the lints, the cases' build and the binaries that only compute now come first, on all cores. `.ci/play-once` saves each such binary's output and exit code, and hands those to `cargo test --locked` when that gets there.
 So each test still runs once. No compiler runs beside a test in real time any more, and the console follows `audit`, beside the tests. With fewer than 24 cores the stages run in turn, as before.
+
+## Result
+
+In the first run, on a machine that other builds shared, the first part took 441 s: `build` 157 s and then `ahead` 213 s, beside the cases' build (376 s) and `lints` (441 s).
