@@ -13,6 +13,8 @@ use super::{Conditions, GatewayCondition, Pace, Partners, Readiness, moves_at_on
 /// A move by choice may load a gateway up to the first of these, and up to the second if it comes from one with more.
 pub const FULL: f32 = 0.8;
 pub const SATURATED: f32 = 0.9;
+/// A feeder may cost its heir so many times the estimate. An heir that a move has saturated would pass feeders on again.
+const MOST_UNDERESTIMATE: f32 = 1.5;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -356,7 +358,8 @@ impl<'a> Holders<'a> {
     /// Whether the second of `pair` could take this `cost` from the first.
     fn fits(&self, pair: [u16; 2], cost: f32, round: &Round) -> bool {
         let [from, to] = pair.map(|it| self.condition(it).load + round.added.get(&it).unwrap_or(&0.0));
-        self.may_take(pair[1]) && to + cost < from.clamp(FULL, SATURATED)
+        let stays_unsaturated = to + cost < from && to + cost * MOST_UNDERESTIMATE < SATURATED;
+        self.may_take(pair[1]) && (to + cost < FULL || stays_unsaturated)
     }
 
     fn condition(&self, gateway: u16) -> GatewayCondition {
