@@ -594,3 +594,18 @@ fn relief_moves_a_twentieth_of_the_feeders_in_a_round_and_no_more_than_the_other
         assert!((most.min(1)..=most).contains(&largest), "{largest} at {others_busy}");
     }
 }
+
+#[test]
+fn relief_leaves_an_heir_room_for_a_feeder_that_costs_more_than_its_estimate() {
+    // Each feeder is a tenth of its owner's load, so by the estimate both kinds of heirs would stay under 90%.
+    let moves = [0.72, 0.78].map(|others_busy| {
+        let mut world = World::start(founding(3, 2, 30, 3));
+        world.ailment =
+            Box::new(move |index, _, report| report.load = if index == 0 { 1.0 } else { others_busy });
+        let owned = |world: &World| world.map().placements.iter().filter(|it| it.owner == 0).count();
+        let before = owned(&world);
+        world.run(2500);
+        owned(&world) < before
+    });
+    assert_eq!(moves, [true, false]);
+}
