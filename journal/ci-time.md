@@ -28,3 +28,6 @@ So each test still runs once. No compiler runs beside a test in real time any mo
 ## Result
 
 In the first run, on a machine that other builds shared, the first part took 441 s: `build` 157 s and then `ahead` 213 s, beside the cases' build (376 s) and `lints` (441 s).
+The second part took 761 s for `tests`, 787 s for `cases`, and 799 s for `clients`, `agent`, `audit` and `console` in turn. **The whole took 21 minutes,** in a fresh clone on a Zen 5 whose host withheld under 2%.
+Much of the gain is from [the 160 cases that left CI](a-gate-that-survives-stalls.md), and some from the processor: the 36 minutes were on another machine.
+That run failed one test, `a_pause_of_all_gateways_moves_nothing`, which is deterministic: the commit had [the longer bundles](longer-bundles.md) without the shorter wait of acks.
