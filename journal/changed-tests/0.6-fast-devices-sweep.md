@@ -1,6 +1,6 @@
 # A fast device's samples in one sweep
 
-The judge, the links, the meters, the floods and `drills/worst-day.toml` are unchanged. [longer-bundles.md](../longer-bundles.md) has the reasons.
+The judge, the links, the meters, the floods and `drills/worst-day.toml` are unchanged. [longer-bundles.md](../longer-bundles.md) has the reasons. [A second reader](0.6-stalls-verdict.md#the-last-changes) has checked these changes.
 
 | Change | Is it kinder? |
 |---|---|

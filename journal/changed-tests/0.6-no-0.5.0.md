@@ -1,6 +1,6 @@
 # Tests of running beside 0.5.0 or 0.4
 
-0.6 runs only beside 0.5.1: see [the entry](../names-and-invariants.md).
+0.6 runs only beside 0.5.1: see [the entry](../names-and-invariants.md). [A second reader](0.6-stalls-verdict.md#the-last-changes) has checked these changes.
 
 | Test | Change | Why |
 |---|---|---|

@@ -69,3 +69,32 @@ The console's stage has lost its debug assertions. So the new invariants hold in
 
 No bug was found in Raft's patience, the gateway's ticks, turns and sockets, or its taking of old readings in runs. The vectorised placing of seats and the renamings were only skimmed.
 Each new assertion is checked at compile time or only in debug builds, but for one `expect` in `release_acks`. That one holds, since `take_saved` gives only commits that have their answer.
+
+## The last changes
+
+Another reader, who wrote none of it either, read every later change to code, tests and `.ci`, up to "Test the room that relief leaves an heir, and note the simulator's change".
+That reader also read the three commits of [no 0.5.0](0.6-no-0.5.0.md), and held them against the code of 0.5.1. **Again nothing was built or played.**
+
+**The changes stand.** None was found to lose data, give a wrong answer or break the roll from 0.5.1. The reservations are in bold.
+
+### Tests, CI and the simulator
+
+| Change | Verdict |
+|---|---|
+| Three tests of `orders` wait until the log knows of readings | Their assertions are the same. But **the wait steps round [a real gap](../bugs/half-replayed-log-trusts-wall-clocks.md)**, which is a known issue without a test. The failure that led to the wait was not traced, and at its rate of 1 in 26, 61 clean runs happen by chance one time in 11 |
+| Raft's tests in paused time | The old ones are unchanged. The new one judges the state at the very moment when a leader is first named. No new test covers that after a snapshot or a restore |
+| The new tests of relief and of fast devices | Both run on simulated clocks. The first demands a move and a refusal |
+| The tests that served 0.5.0 | As their note says. One demand went, with the refusal that it tested. The hand-made catalogue keeps its assertions |
+| `test_so_does_one_relay_with_a_current_map_after_a_prompt` | Stricter. The device must now greet by itself |
+| `.ci/run` | Stricter. A stage that leaves no result now fails the run, which closes the gap named above |
+| The simulator's sweep | The judge, links, meters and floods are untouched. The finding above holds, and a sweep is now up to 72 ms. Such a device's wake is recorded at its own time, but what it sends leaves with the sweep. So **the lag can understate how late the simulator is** |
+
+### The product
+
+| Change | Verdict |
+|---|---|
+| Raft names no leader until its log is replayed | The entry to wait for is fixed once, so a busy log can't outrun it. A snapshot counts as applied, and each restart of Raft forgets the entry. Elections and replication don't wait. The driver reads the leader before the state, so it never pairs a new leader with an older state |
+| The same, if the log becomes shorter | **One narrow wedge, by reading.** A coordinator is still catching up, the others are restored to a shorter log, and nothing that it has applied contradicts theirs. It then names no leader until the log is as long again. If it is elected, it drops every proposal. A restart ends that, and a restore's first step is to stop every node. Lowering `replay_until` to the latest committed index should close it |
+| Relief leaves an heir room | It allows only moves that were allowed before, and failovers and drains don't ask it. It also holds back feeders that go home. A move that ends under 80% has no such margin, so a large feeder can still saturate its heir. **The journal gives no measurement for the factor of 1.5** |
+| `PROMPT_MS` of 74 | Fewer acks wait, and none leaves before its commit. With the bundle it makes the same 146 ms as before. Where commits take 75 to 110 ms, a gateway now sends up to twice as many acks |
+| The gates for 0.5.0 are gone | A gateway of 0.5.1 hears `Upgraded` until format 6, and counts as down after that. Nodes of 0.5.1 read amended maps, and their relays don't read `turn`. `readers_upgraded` is stored as 0.5.1 stores it. Nothing refuses a node of 0.5.0 during the roll, so only the changelog's steps keep it out |

@@ -8,7 +8,7 @@ Each of these failed while the product was right, or would have. [flaky-tests](.
 | `a_snapshot_that_is_slower_than_the_log_is_sent_only_once` | A second transfer failed it, even from a new leader | A run ends without a verdict once a second leader appears, and one of 30 must have none. A second transfer before that fails it at once, as it does if snapshots go on during a transfer | Nothing |
 | `every_operation_takes_a_token_…` | Exactly 6 of 70 streams were refused | The same, unless opening them took the second after which a stalled stream gives way. The aggregator must then count six that were refused or gave way | Nothing on a machine that keeps up |
 | `reserve_and_delivery_match_…` | A dispatch of 102% of an earlier window's reserve was refused at the first try | It must be refused. An acceptance before that is right only if a window since has that much reserve | Nothing while the reserve stands still |
-| The three tests of a tentative time in `orders/backup.rs` | They took for granted that the log knew of saved readings, without which no time is tentative | They wait for that entry on every coordinator | Nothing |
+| The three tests of a tentative time in `orders/backup.rs` | They took for granted that the log knew of saved readings, without which no time is tentative | They wait for that entry on every coordinator | They no longer meet a blackout before that entry, which is a known issue: see [the verdict](0.6-stalls-verdict.md#the-last-changes) |
 | The agent's `assert_reverts` | Its limits counted all time | The same limits, less the stalls of over 0.2 s that a thread of the test has seen | Nothing without a stall |
 | The agent's `test_each_refresh_is_one_new_reading_…` | It judged the next 3 s | It judges the first 3 s that have no such stall in or just before them, once the inverter with the false timer has been tried | Nothing |
 | The console's `an order shows with its value…` | It searched for a device once, and waited 60 s for that one answer to change | It searches again for up to 60 s | Nothing |
