@@ -173,6 +173,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [One budget, and placement by live load](one-budget.md)
 - [A lane for backlogs, in place of a budget](backlog-lane.md)
 - [Turns that follow the link](turns-that-follow-the-link.md)
+- [The overload drills at a load of 70%](overload-at-70-percent.md)
 - [Repair within the budget, and spare time that is real](paced-repair.md)
 - [Taking a backlog only after a rest](rest-before-backlog.md)
 - [Four fixed partners for each gateway](fixed-partners.md)

@@ -27,3 +27,6 @@ In that one a gateway shed the retries of devices that no longer sampled. It now
 
 The first run had 33 `stale` answers, in three spells of under 0.3 s, 17 to 21 s after the slow disk. Each spell struck all three regions on both aggregators at once, and only windows that were about a second old.
 That is how a gateway looks that has not been heard for a second, so the marks are probably true, and the fault is the starved gateway's. The record doesn't keep an answer's cause.
+
+**[Three later runs](../overload-at-70-percent.md) of that drill acked every reading,** at loads of 66 to 71%. One passed, one was void, and one had 764 needless marks, all for a `handover`, while 77 owners moved.
+The drill overloads no feeder, and the case has still not been played, so this stays open.

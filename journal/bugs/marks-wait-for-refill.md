@@ -5,6 +5,8 @@
 **Shows:** after a busy gateway's death, its feeders' last windows stay `stale` for longer than the 3 s that the judge allows.
 With 896,000 devices on four gateways that filled 74% of one core of a Zen 5, there were 457 such answers. All had the cause `handover`, and they ended with the second copies, after 4.4 s.
 
+[Later runs](../overload-at-70-percent.md) had 548 to 983 after each loss of a gateway or a site. A rolling restart had 3,900 to 6,400. Most of its marks were `unconfirmed`, which also waits for a comparison, and was not traced.
+
 **Cause:** an aggregator can't know what a dead owner had acked and not yet published. It takes the heir's word that the feeder equals its copy. That copy is new, so the word waits for the whole refill.
 The heirs had no spare time for 3 s, and so fetched a page in each beat, or about 6 MB a second each. With a longer history the marks last longer. They err on the safe side.
 

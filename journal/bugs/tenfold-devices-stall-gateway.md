@@ -29,6 +29,9 @@ So ef7695e7 may have been worse than 0.5.0, but both had collapsed.
 With [a way of reading sockets that was later reverted](../ordered-sockets.md), 400,000 devices that return to their own feeders after a flood of 4 million had 99.4% and 100% acked on time in the worst second of two runs. Spread over all 2,300 feeders, they had 39% and 56%.
 The profile is flat but for the sum of loads, at 15%. The case keeps its workload.
 
+**With 32 sockets** the case still shows, on four cores of a Zen 5: at most 47% were on time afterwards. Its 400,000 devices then send about 150,000 datagrams a second, and no function takes over 6% of the profile.
+[At ten times the devices](../overload-at-70-percent.md), a fleet that returned to its own feeders was on time at once in all three runs. Spread over all, 53, 99.7 and 97% were in the worst second.
+
 **Cost:** with very many silent seats, a copy learns of them later, by a second for each 50,000. A new owner reads from its log what it was not told.
 
 **Tests:** the case is expected to fail. `dormant.rs` and `headroom.rs` compare the kept sums with fresh ones, and `turns.rs` has a test of long beats. The new ones were written after the fixes.

@@ -92,3 +92,6 @@ The loss of one gateway of four misses by up to 0.7 s, and the rolling restart a
 
 **With [turns that follow the link](../turns-that-follow-the-link.md)** that row was at 3.6 to 4.8 s in five builds, so it was traced. Its heirs own up to 15 feeders where 14 fill them, and drop readings until those go home.
 That waited 1.5 s after the returned gateway's copies had agreed, so that aggregators would mark nothing `stale`. A saturated heir's feeders now go home at once, as they do in any other relief.
+
+**[At a measured 70%](../overload-at-70-percent.md),** real processes drain a pause in 16 to 18 s, in three void runs, with live readings late for up to 9 s. A loss, a site's loss and a rolling restart still miss their demands.
+In the simulation, two heirs at 85% now drain in time, which an ordinary test demands. The loss of one gateway of four missed by 1.3 s, and the rolling restart at 70% by 2.6 s, before the bundles of 72 ms.
