@@ -192,6 +192,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The slowest steps of 0.5](slowest-steps.md)
 - [Figures of release 0.2 on separate machines](scale-0.2.md)
 - [Separate machines, after the greetings were bounded](separate-machines-again.md)
+- [Four million devices in three sites](four-million-in-three-sites.md)
 - [Containers](containers.md)
 
 ## Testing

@@ -12,4 +12,6 @@ That cause has since been traced, and needs an interval under 200 ms. A reading 
 
 **Test:** the case `site-split` plays that drill on 30 cores, and allows one reading in a million. It runs only by name, and has not been played.
 
-With [a lane for backlogs](../backlog-lane.md), the drill passed once with 1 million devices. It has not been played again with 4 million, so this stays open.
+With [a lane for backlogs](../backlog-lane.md), the drill passed once with 1 million devices.
+
+[One later run](../four-million-in-three-sites.md#every-run) with 4 million left none of 1.2 billion readings unacked. Its ack p99 was 5.7 s, so it didn't have the first run's very late acks.
