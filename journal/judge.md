@@ -104,3 +104,14 @@ now doubles only readings over 2 s old. With the scenario unchanged it was caugh
 
 With protocol 3, `no-deduplication` passed its drill. The judge was not at fault. The scenario dropped acks for 2 s, and later acks now repeat those, so devices resent about a hundred readings, none of them old enough
 for the patch. It now drops them for 13 s, and the judge counts 208,722 readings twice. CI only checks that the patches apply, so this went unseen until they were all played again. The other ten were caught.
+
+## Two planted bugs that had gone stale
+
+[The final check of 0.6](final-check-of-0.6.md) caught 13 of 15. Both misses were rot in the plants, and both are caught again.
+
+| Bug | Why it was missed | Now |
+|---|---|---|
+| `no-deduplication` | A new debug assertion stopped the gateways before anything was counted twice. With that one removed, a second did | Drills play a build without debug assertions, like a release. The judge counts 197,619 doubled readings |
+| `tentative-time-ends-gaps` | Since "Keep a returned pair's later windows marked until it has passed its readings on", a second rule marks the test's windows too | The patch removes both rules. **So that test no longer guards `Gap::undated` alone** |
+
+The other plants that drills catch were not played again without the assertions.
