@@ -37,7 +37,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Halving the gateway again: a miss](gateway-trains.md)
 - [Real loads before the work](loads-before-work.md)
 - [A gateway reads its own streams](fewer-wakings.md)
-- [Bundles of 72 ms: not kept](longer-bundles.md)
+- [Bundles of 72 ms](longer-bundles.md)
 - [Servers 1.5 times as cheap: a miss](servers-against-0.5.md)
 - [Where an aggregator's time goes](aggregator-cost.md)
 - [Fewer wakings, and the order of a step's copies](wakings-are-not-the-cost.md)

@@ -1,5 +1,7 @@
 # Bundles of 72 ms
 
+They saved a gateway about 17 ns, [made acks late under load](#what-went-wrong), and were taken back. They [returned with two mends](#the-second-try), because the worst day with 4 million devices fits its machine only with them.
+
 ## The problem
 
 A gateway pays about 6 µs for a train, however short that is: the kernel's buffer, and the first miss of each of its feeder's tables. A concentrator sent one every 36 ms.
@@ -17,7 +19,7 @@ Each device still sends its reading as it samples it, and votes and hellos don't
 | A window of power | Sent 100 ms after its end, when nearly all its readings are in | The same | |
 
 The time between two acks doesn't change, so no device takes its gateway for silent any sooner. Nor is a reading resent, which takes 1.2 s.
-An ack that [waits for a commit](rarer-acks.md) can now be just over 1 s old, if both its commit and its link are as slow as that rule allows. By arithmetic that is under 0.5% of such a device's readings.
+An ack [waits for a commit](rarer-acks.md) only after one of at most 74 ms, where the limit was 110. So the oldest such ack is as old as before.
 
 | Option | Verdict |
 |---|---|
@@ -40,6 +42,29 @@ Scaled, that is about 17 ns with a million devices, where 40 had been estimated.
 
 ## What went wrong
 
-The deterministic test of a 10 s pause at 70% load then failed: live readings were acked within 1 s again after 4.6 s, where it had been 0.2, and the limit is 3.
-I had judged the acks' slack by calm runs and by arithmetic. The test passes with "Let a commit take its old readings while the thread keeps up, and let no ack wait without slack" and the commits before it. Which of those mends it was not traced.
-Acks and windows in calm were measured only with up to 71,000 devices on a gateway.
+The deterministic test of a 10 s pause at 70% load failed: live readings were acked within 1 s again after 4.6 s, where it had been 0.2, and the limit is 3.
+I had judged the acks' slack by calm runs and by arithmetic. The drills were void too: 17 ms late at p99 in sending bundles, against 2.25 for samples.
+
+## The second try
+
+**The void drills were the simulator's fault.** A device at 50 ms has two samples in a sweep. If the first ended its quiet, the second got an alarm that was already past, and missed the bundle.
+The sweep now [takes that sample too](changed-tests/0.6-fast-devices-sweep.md). With that, the bundles and [the quicker turns](turns-that-follow-the-link.md), the worst day [passed four times of four](where-the-time-goes.md#all-three-together).
+
+**The quicker turns had not mended the late acks, as we had thought.** They had only moved the failure to other seeds. Here are seeds 1 to 8 of three simulated overloads, and how many of them failed:
+
+| Bundles, ms | A prompt commit, ms | Also | A pause | A surge | Heirs at 85% |
+|---|---|---|---|---|---|
+| 36 | 110 | | 0 | 0 | 0 |
+| 72 | 110 | | 1 | 0, but seed 1 had failed a few commits earlier | 0 |
+| 72 | 110 | A commit takes old readings only while the thread is under 164 ms behind, not 200 | 2 | 0 | 0 |
+| 72 | **74** | | 0 | 0 | 1 |
+| 72 | 74 | That 164 ms | 0 | 0 | 1 |
+| 72 | **74** | **Relief leaves the heir room** | Seed 1 passes | Seed 1 passes | 0 of 12 |
+
+The 74 ms give back what the bundles take. **That is not shown to be why the pause passes.** In its one traced failure no ack was waiting: a commit came 180 ms late, and its readings were still unacked 560 ms after that.
+So a gateway that drains a backlog can still ack a few percent of a second's live readings late, and longer bundles leave it 36 ms less for that.
+
+A wrong guess was that acks wait between two turns of a backlog, when the lane expects little. Ruling that out changed no figure of seed 1.
+
+**The heirs' failure was an older flaw.** Relief could fill an heir right up to the 90% at which it counts as saturated itself. A feeder that was estimated at 4% of a gateway took its heir from 86 to 92%, so feeders moved again 11.8 s after the loss.
+A move that takes a gateway over 80% must now stay under 90% at one and a half times its estimate. That factor is from this one trace. The price is that a gateway with only a few large feeders is relieved less often.

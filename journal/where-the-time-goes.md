@@ -162,12 +162,38 @@ This is 7bea9415, three times in a row with new seeds. **None passed.**
 | Void | 9.9 | 76.0 | 228, 50, 21, 19, 8, 528 | 10.4, 15.9 | 5.9 | 1 |
 
 In the last two only the bundles were late: 17 ms at p99, against 2.25 for samples. A bundle counts as late whole if one of its frames missed the last. I suspect devices at 50 ms, which now have two samples in a sweep:
-if the first ends a device's quiet, the second gets an alarm that is already past, and misses the bundle. That is not confirmed. Bundles have since gone back to 36 ms.
+if the first ends a device's quiet, the second gets an alarm that is already past, and misses the bundle. Mending that ended the lateness.
 
-## What stands in the way
+## All three together
 
-- **The storm leaves three cores, and the state is not stable.** In the runs that failed, the simulator's threads were 98 to 100% busy from second 10. Its kernel time then rose to as much as 5.4 cores, against 2.4, and the relays' own time by half.
-- **Gateways wait for cores in the storm:** 14 threads at a time in the run that passed, and about 20 in the others.
-- **The servers are hardly cheaper than a3ccbe98's.** The cipher's gain is offset by the registers that 0.6 added, and the fixed cost of 2,400 feeders is untouched. With 100,000 devices on `fleet`'s cluster, a busy Zen 4 gave gateways 0.9 cores, relays 0.6, controllers 0.5, aggregators 0.3 and coordinators 0.1.
-- **An aggregator's profile is flat:** 40% in its main thread, 24% answering the drill, 20% in its links and 16% saving history. No function has 8%, so it was left.
-- **Some backlog drains slowly.** The drain takes about 24 s in most runs, against 6.6 s in the first run that passed. It is not traced.
+These are `worst-day` with 4 million devices and new seeds, on a Zen 3. The host changes from row to row.
+
+| Build | Verdict | Lag p99, ms | Loop p99, ms | The simulator's ns | Withheld, s |
+|---|---|---|---|---|---|
+| 7cbe0497, seeds 8401 to 8403 | All void | 1,818, 170, 586 | 241, 113, 136 | 841, 684, 707 | 42, 6, 3 |
+| With [quicker turns](turns-that-follow-the-link.md) | All void | | 152, 174, 166 | | |
+| With those, [bundles of 72 ms and the simulator's mend](longer-bundles.md#the-second-try). The first ran under `perf` | **Four passes** | 2.5, 2.3, 2.5, 2.5 | 91.3, 77.9, 97.9, 95.7 | 538, 523, 541, 532 | 1, 2, 4, 2 |
+| The same, with a prompt commit of 74 ms and the trials below | Never steady twice, stopped after 135 s, and void | 1,690 in the last | 254 | 852 | 353, 263, 201, 82 |
+
+`fleet` with 4 million passed on 7cbe0497 at 79.3 ms, with 2.76 million readings a CPU-second and 406 MB. Its costs were 249, 60, 26, 20, 8 and 587 ns. With the quicker turns it passed at 75.8 ms.
+The bundles and the mend were not timed apart on this code. Bundles halve the trains for both sides, so part of the gain is the simulator's.
+
+### Why a step in the storm takes over 85 ms
+
+Eight runs had a harder day of 19 s, with six edges in the storm in place of four, on a host that was a tenth slower. **None passed, and seven collapsed.** So the margin is about that thin.
+
+In the one that held, the time went into sensing. A region's command was signed 22 ms after most steps, and reached the simulator's shards 1 to 4 ms later. In the step that took 107 ms, the median region's was signed after 33 ms and the last one's after 78.
+A controller's thread ran for 23% of the time and waited for a core for 18%, and a relay's thread for votes for 8 and 7%. Whether those waits or late votes made that step slow was not traced.
+
+| Trial | Runs that held | A guess, and what came of it |
+|---|---|---|
+| As built | 1 of 2. The host withheld 59 s from the other | The controllers' witness lines might wait for the disk. In the run that held, the slowest took 2 ms |
+| Short slices for controllers, links and the simulator's spare threads | 0 of 1 | Controllers waited no less. The spare threads took 2.6 cores, not 1.6, and gateways got 6.4, not 7 |
+| That, and gateways under `SCHED_IDLE` | 0 of 2 | It halved the control path's waits, but gateways got under 6 cores |
+| Short slices, and five cores for the control path, two of them its own | 0 of 1 | Its waits grew by half, and a calm step took 87 ms |
+| Short slices, and spare threads that help from 3 ms of lag, not 1.5. Once with `SCHED_IDLE` | 0 of 2, one with 43 s withheld | No sign of a gain |
+| Short slices without the spare threads, and those 7 nicer | Unknown | These are the four runs above, from which the host withheld too much |
+
+None was kept. All six trials that collapsed favoured the spare threads, so they say little about the other changes. Each was a few lines, which are not in the history.
+
+FINAL
