@@ -68,7 +68,7 @@ They ran on a Zen 5 that was heavily loaded, with compilers on the drills' own c
 ## Interfaces
 
 These are single timings of f82a7ae1 with 16 codegen units, on crowded cores, so they are upper bounds. `nordlicht up` had 60,000 devices on 35 feeders, and a range is 19 minutes unless stated.
-0.4's are from an earlier trial of that size on another busy machine. [performance.md](../docs/performance.md#interfaces) has shorter trials of the final code.
+0.4's are from an earlier trial of that size on another busy machine. [The table below](#the-interfaces-shorter-requests) has shorter trials of the final code.
 
 | Request | 0.4 | Now |
 |---|---|---|
@@ -85,3 +85,19 @@ These are single timings of f82a7ae1 with 16 codegen units, on crowded cores, so
 | `export readings`, one feeder's last 10 s | 1.5 s | 1.6 s |
 | `report`, the last hour | 1.2 s | 1.2 s |
 | `device-keys` | 9 µs a device | 19 µs |
+
+## The interfaces' shorter requests
+
+These times are upper bounds, from a busy Zen 5 and a build with 16 codegen units. The last two rows are three queries each, in a drill with a `history`.
+The others ran once against `nordlicht up --devices 60000`.
+
+| Request | Seconds |
+|---|---|
+| `status` | 0.08 |
+| `enrol`, a million devices | 2.7 |
+| `export readings`, 18 million as CSV | 3.4 |
+| `export readings`, 16.5 million as Parquet | 1.6 |
+| `report` or `export windows` of the last minute, which wait for the newest window | 1.3 to 1.5 |
+| API, a minute of all 35 feeders' windows | 0.14 |
+| API, a week of minutes for a region of 200 feeders | 0.16 to 0.19 |
+| API, six hours of one device. Its whole feeder of 1,700 is read | 0.70 to 0.86 |

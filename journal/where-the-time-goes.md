@@ -196,4 +196,34 @@ A controller's thread ran for 23% of the time and waited for a core for 18%, and
 
 None was kept. All six trials that collapsed favoured the spare threads, so they say little about the other changes. Each was a few lines, which are not in the history.
 
-FINAL
+## The last build
+
+This is 53a4524b, on a Zen 3. **The aim was three passes in a row within 85 ms, and it is missed.**
+
+| Drill with 4 million, and seed | Verdict | Lag p99, ms | Loop p99, ms | ns a reading | Withheld, s |
+|---|---|---|---|---|---|
+| `worst-day`, 25513 | Void, late | 445 | 142.9 | 279, 62, 24, 26, 9, 671 | 17 |
+| 23306 | Pass | 2.6 | 93.1 | 241, 54, 23, 20, 8, 562 | 11 |
+| 20466 | Pass | 2.9 | 85.5 | 249, 56, 24, 22, 8, 578 | 26 |
+| 70548, on another host | Late | 2.8 | 100.7 | 239, 51, 21, 20, 8, 537 | 53, but none from time 0 to the end of the day |
+| `fleet`, 33481 | Pass | 1.9 | 69.0 | 217, 55, 23, 17, 7, 514 | 1 |
+
+These are the cores of the late run:
+
+| Seconds | Simulator | Gateways | Relays | The other three roles | Idle | Steps' p99, ms |
+|---|---|---|---|---|---|---|
+| 0 to 7, calm | 8.4 + 1.5 (0.9) | 3.2 + 1.0 (1.2) | 0.6 + 0.5 (0.4) | 0.7 + 0.2 (0.6) | 15.4 | 69, 69 |
+| 7 to 10, heatwave | 10.3 + 1.4 (1.0) | 4.2 + 1.7 (2.8) | 0.5 + 0.6 (0.4) | 0.7 + 0.3 (0.8) | 12.1 | |
+| 10 to 15, and the storm | 16.4 + 1.9 (1.4) | 5.2 + 2.5 (21.0) | 0.8 + 0.7 (1.5) | 1.2 + 0.4 (3.7) | 2.5 | 65, 101 |
+| 15 to 17, and the pause | 15.3 + 2.1 (1.2) | 5.9 + 1.6 (11.0) | 0.7 + 0.7 (1.0) | 1.0 + 0.3 (2.2) | 3.7 | 87 |
+| 18 to 25, heatwave | 10.3 + 1.7 (1.0) | 4.2 + 1.0 (1.4) | 0.5 + 0.6 (0.4) | 0.8 + 0.3 (0.7) | 12.1 | 69 |
+| 25 to 45, all faults over | 8.5 + 1.6 (0.9) | 3.6 + 1.1 (1.3) | 0.5 + 0.5 (0.4) | 0.8 + 0.2 (0.7) | 14.7 | 72, 68 |
+
+## What stands in the way
+
+- **The storm leaves 2.5 to 5.6 cores, and the state is not stable.** Gateways wait for cores, their acks come late, and devices without acks cost the simulator more.
+- **The prompt commit of 74 ms may have cost some of that margin.** Gateways that wait for cores then send more acks. The four passes of four had 110 ms, but also a quieter host, and the two were not timed in turns.
+- **New memory in the storm.** In the profiled run, gateways spent 0.6 cores clearing pages then, against 0.06 in calm. That was the first run of a fresh VM, where a page's first touch may cost more.
+- **The simulator's calm cost is 514 ns,** where the aim was 400. Sampling has 1.2 of its 9.5 cores, commands 1.0 and the kernel 1.75.
+- **The servers' fixed cost for 2,400 feeders is untouched,** so [they are only a little cheaper](servers-against-0.5.md#the-last-build) than a3ccbe98's.
+- **Some backlog drains slowly.** The drain takes about 24 s in most runs, against 6.6 s in the first run that passed. It is not traced.
