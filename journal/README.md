@@ -220,7 +220,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Stories: enrolments, restores and wrong folders under one oracle](stories.md)
 - [The outside check of 0.6: power and answers](checks-of-0.6-power.md)
 - [The outside check of 0.6: saved readings](checks-of-0.6-saved.md)
-- [The outside check of the speed work](checks-of-the-speed-work.md), and [a rehearsal of the final check](rehearsal-of-the-final-check.md)
+- [The outside check of the speed work](checks-of-the-speed-work.md), [a rehearsal of the final check](rehearsal-of-the-final-check.md), and [the final check of 0.6](final-check-of-0.6.md)
 - [A gate that survives stalls](a-gate-that-survives-stalls.md): which cases CI plays
 
 ## Bugs

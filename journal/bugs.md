@@ -2,15 +2,18 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (21)
+## Open (24)
 
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [false-headroom-delays-full-order](bugs/false-headroom-delays-full-order.md): all batteries of a pushed feeder are empty, and claim 3 kW each.
+- [few-powered-relay-loss-late](bugs/few-powered-relay-loss-late.md): a step took 398 ms when one relay died 0.5 s after the other had returned, while 14,000 of 16,000 devices were off.
+- [giant-feeder-offline-pauses-control](bugs/giant-feeder-offline-pauses-control.md): when a feeder with 8,500 of a region's 9,000 devices goes offline, the other 500 get no frequency response for over 2 s.
 - [heatwave-fails-now-and-then](bugs/heatwave-fails-now-and-then.md): One cause of the unacked readings is fixed.
 - [later-seeds-miss-tolerances](bugs/later-seeds-miss-tolerances.md): Those seeds were played only for their first 13 s of an overload, with slightly other constants, and for a dispatch only where over 97.5% go unheard.
 - [loss-keeps-neighbour-unfinal](bugs/loss-keeps-neighbour-unfinal.md): one feeder loses both logs.
 - [lost-registers-count-twice](bugs/lost-registers-count-twice.md): The seeded test of the census once demanded the exact sum 4 s after its faults, and then allowed 31 s.
 - [marks-follow-unwitnessed-blackout](bugs/marks-follow-unwitnessed-blackout.md): Every server returns from a power cut with its wall clock an hour ahead, 5 s before any device.
+- [marks-outlast-restart-of-both](bugs/marks-outlast-restart-of-both.md): after both gateways of a feeder have restarted together, some answers stay `stale` for longer than the 3 s that the checks allow.
 - [marks-wait-for-refill](bugs/marks-wait-for-refill.md): after a busy gateway's death, its feeders' last windows stay `stale` for longer than the 3 s that the judge allows.
 - [overload-ends-late-rarely](bugs/overload-ends-late-rarely.md): an overload is to end 2 s after the loads show it.
 - [resting-members-slow-steps](bugs/resting-members-slow-steps.md): while most of a large region's members rest, four hard cases take longer to a command than their tests once allowed.

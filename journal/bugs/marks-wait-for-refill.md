@@ -17,4 +17,6 @@ The heirs had no spare time for 3 s, and so fetched a page in each beat, or abou
 
 The 855 such answers [on separate machines](../separate-machines-again.md) began 13 s after a site's return, which is when feeders moved to it in a later run. Their cause was not kept, so they may be another bug.
 
+`audit/roll` failed [the final check](../final-check-of-0.6.md) for 57 such answers, up to 4.6 s after a gateway's restart. Its gateways were 37% busy in calm. Their cause was not kept either.
+
 **Test:** the case plays that drill. It needs ten idle cores, and runs only by name.
