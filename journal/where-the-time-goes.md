@@ -194,7 +194,7 @@ A controller's thread ran for 23% of the time and waited for a core for 18%, and
 | Short slices, and spare threads that help from 3 ms of lag, not 1.5. Once with `SCHED_IDLE` | 0 of 2, one with 43 s withheld | No sign of a gain |
 | Short slices without the spare threads, and those 7 nicer | Unknown | These are the four runs above, from which the host withheld too much |
 
-None was kept. All six trials that collapsed favoured the spare threads, so they say little about the other changes. Each was a few lines, which are not in the history.
+None was kept. All six trials that collapsed favoured the spare threads, so they say little about the other changes. Each was a few lines, and 5b75ddb8 in the history has them as switches.
 
 ## The last build
 

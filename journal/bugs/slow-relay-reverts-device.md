@@ -17,3 +17,5 @@
 Nor did one in [2,700 runs of direct devices on lossy links](../thrift.md), beside a relay that was dead or mute, or whose commands came too late.
 
 [takeover-uncounts-new-tickets](takeover-uncounts-new-tickets.md) and [split-reverts-devices](split-reverts-devices.md) would each explain it, and these runs had their fixes. Nothing shows that either was its cause.
+
+On separate machines, a relay that its host made stutter [delayed its regions' commands](../four-million-in-three-sites.md) by up to 55 ms. That has no test either.
