@@ -99,7 +99,12 @@ impl Round<'_> {
     /// Lets a device that has just been woken nap, or sets its alarm.
     #[inline(always)]
     pub fn plan(&mut self, home: &mut Home, world: &mut World, index: u32, at_us: u64) {
-        if home.set_alarm(world, index, at_us) <= self.now_us {
+        let due_us = home.set_alarm(world, index, at_us);
+        if due_us <= self.now_us {
+            // A sweep that makes up for a nap also takes the next sample, which an alarm would keep out of its bundle.
+            if at_us < self.now_us && !world.network.naps.has(index) && world.network.nap(index, due_us) {
+                home.household.alarm = home.household.alarm.wrapping_add(1);
+            }
             self.behind.push(index);
         }
     }

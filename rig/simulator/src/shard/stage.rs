@@ -360,3 +360,19 @@ fn readings_that_wait_outside_their_homes_are_acked_as_they_were_sampled() {
         assert_eq!((row.sampled, row.sampled_checksum), (row.acked, row.acked_checksum), "{row:?}");
     }
 }
+
+#[test]
+fn no_reading_of_a_fast_device_misses_its_bundle_in_a_punctual_shard() {
+    let mut stage = Stage::new("devices = 1500\nfeeders = 1");
+    stage.run_ms(3000);
+    stage.strike(1, 0..1500, DeviceEffect::Rate { interval: Interval::Ms50 });
+    stage.strike(2, 0..1500, DeviceEffect::Overload { factor: 1.2 });
+    stage.start();
+    stage.run_ms(3000);
+    let delays = stage.finish().delays;
+    let count = |from_us| {
+        let lags = delays.iter().filter(|row| row.wait == nordlicht_record::devices::Wait::Lag);
+        lags.filter(|row| row.up_to_us >= from_us).map(|row| row.count).sum::<u64>()
+    };
+    assert!(100 * count(5000) < count(0), "{} of {} were 5 ms late", count(5000), count(0));
+}
