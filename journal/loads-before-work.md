@@ -7,7 +7,6 @@ Opening and taking a reading cost 54 ns, of which the cipher is 13. A third of t
 ## The experiment
 
 One drill had eight gateways with 71,000 devices and 171 feeders each, and two of them played each variant. So all shared the machine's noise. It was a Zen 4, whose host withheld 1 s.
-All figures here are with [bundles of 72 ms](longer-bundles.md). At 36 ms a train has a reading for just under a fifth of the seats, and so mostly loads its own.
 
 | Before a slot's loop | The loop, ns a reading | The loads | Together |
 |---|---|---|---|

@@ -1,6 +1,4 @@
-# Bundles of 72 ms: not kept
-
-"Let a concentrator bundle readings for 72 ms" saved a gateway about 17 ns, and [made acks late under load](#what-went-wrong). "Bundle readings for 36 ms again, since longer bundles made acks late after a pause" took it back.
+# Bundles of 72 ms
 
 ## The problem
 
@@ -24,7 +22,7 @@ An ack that [waits for a commit](rarer-acks.md) can now be just over 1 s old, if
 | Option | Verdict |
 |---|---|
 | 50 ms, a gateway's beat | By arithmetic 56% of the gain |
-| **72 ms** | Built. A feeder of 1,400 devices fills a train of 16 datagrams in that time, so larger ones gain less |
+| **72 ms** | Chosen. A feeder of 1,400 devices fills a train of 16 datagrams in that time, so larger ones gain less |
 | 100 ms | By arithmetic 10 ns more with a million devices, and nothing with four. Each window of power would be sent twice |
 | 36 ms, and the gateway reads only every 100 ms | Not built. Nothing would be later, but the kernel's part stays, and sockets would need 100 ms of room |
 
@@ -43,6 +41,5 @@ Scaled, that is about 17 ns with a million devices, where 40 had been estimated.
 ## What went wrong
 
 The deterministic test of a 10 s pause at 70% load then failed: live readings were acked within 1 s again after 4.6 s, where it had been 0.2, and the limit is 3.
-I had judged the acks' slack by calm runs and by arithmetic. The test passed on a branch that has a new lane for old readings, and lets no ack wait while the gateway has no slack. Which of those mends it was not traced.
-Shortening the time within which a commit counts as prompt by the same 36 ms may do too, and was not tried.
+I had judged the acks' slack by calm runs and by arithmetic. The test passes with "Let a commit take its old readings while the thread keeps up, and let no ack wait without slack" and the commits before it. Which of those mends it was not traced.
 Acks and windows in calm were measured only with up to 71,000 devices on a gateway.

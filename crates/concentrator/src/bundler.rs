@@ -11,8 +11,9 @@ use nordlicht_wire::{Kind, MAX_DATAGRAM, Reading};
 /// A bundle leaves when it has this many datagrams. Those of one length, sent back to back, cost the kernel little more
 /// than one, at both ends. Votes lead the control loop, and they never wait.
 const TRAIN: usize = 16;
-/// A feeder of 1,700 devices fills ten datagrams with readings in this time.
-pub const READING_LINGER: Duration = Duration::from_millis(36);
+/// A feeder of 1,400 devices fills a train in this time. A gateway pays for each train, and acks and windows come that much
+/// later: see `journal/longer-bundles.md`.
+pub const READING_LINGER: Duration = Duration::from_millis(72);
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
@@ -174,9 +175,9 @@ mod tests {
         bundler.push(Mono(0), server(1), &readings[..Reading::LEN], &mut send);
         bundler.push_all(Mono(0), server(1), &readings, Reading::LEN, &mut send);
         bundler.push(Mono(0), server(2), &[Kind::Vote as u8; 34], &mut send);
-        bundler.flush(Mono(35_999), &mut send);
-        assert_eq!(bundler.next_due(), Some(Mono(36_000)));
-        bundler.flush(Mono(36_000), &mut send);
+        bundler.flush(Mono(71_999), &mut send);
+        assert_eq!(bundler.next_due(), Some(Mono(72_000)));
+        bundler.flush(Mono(72_000), &mut send);
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);
         assert_eq!(sent[TRAIN..], [(2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);
