@@ -22,6 +22,7 @@ const QUEUED_JOBS: usize = 4096;
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let key = config.secrets.signing_key()?;
+    if std::env::var("DAY").is_ok_and(|it| it.contains('s')) { nordlicht_runtime::take_short_slices(); }
     let mut node = Node::start(config)?;
     let mut controller = Controller::new(node.id, config.coordinator_ids(), node.boot, key);
     let (jobs, mut out) = (start_logbook_thread(&node)?, Outbox::default());

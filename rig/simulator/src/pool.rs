@@ -131,9 +131,10 @@ impl<T: Turns> Pool<T> {
     /// Is a spare thread, until all shards have ended.
     pub fn help(&self) {
         let mut allowance = Allowance::default();
+ let overdue = if std::env::var("DAY").is_ok_and(|it| it.contains('o')) { 3000 } else { SPARE_OVERDUE_US };
         loop {
             let now_us = true_monotonic_us();
-            match self.most_urgent(None, SPARE_OVERDUE_US) {
+            match self.most_urgent(None, overdue) {
                 (_, ENDED, _) => return,
                 (ready_us, due_us, shard) if ready_us <= now_us && allowance.is_left(now_us) => {
                     self.give_turn(shard, due_us, now_us);

@@ -99,6 +99,8 @@ impl Drill {
         if let Err(error) = write() {
             tracing::error!("a witness line is lost: {error}");
         }
+        let took = true_monotonic_us() - line.t_us;
+        if took > 2000 && line.node.starts_with("controller") { eprintln!("SLOWWIT {} {took}", line.t_us); }
     }
 
     fn apply(&self, faults: Faults) {
