@@ -100,6 +100,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
         let pool = pool.clone();
         std::thread::Builder::new().name(format!("spare-{core}")).spawn(move || {
             keep_to(core);
+ if std::env::var("DAY").is_ok_and(|it| it.contains('n')) { let tid = std::fs::read_link("/proc/thread-self").unwrap(); std::process::Command::new("renice").args(["-n", "7", "-p"]).arg(tid.file_name().unwrap()).stdout(std::process::Stdio::null()).status().unwrap(); }
  if std::env::var("DAY").is_ok_and(|it| it.contains('p')) { nordlicht_runtime::take_short_slices(); }
             pool.help();
         })?;

@@ -10,7 +10,7 @@ use nordlicht_wire::{FeederId, SeatId, Window};
 use crate::replication::receipts::Receipts;
 
 /// Two rounds of commits, this, and a mobile link's round trip are just under the second that a device waits.
-const PROMPT_MS: u64 = 110;
+const PROMPT_MS: u64 = 74;
 /// A commit has readings of its own window and of so many before, unless it or they are late.
 const USUAL_WINDOWS: u64 = 3;
 /// After a reading that is missing or out of order, a seat gets the acks of so many commits at once: 10 s.

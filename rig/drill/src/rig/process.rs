@@ -30,6 +30,7 @@ pub fn tether(parent: i32, place: &Place, arguments: &[OsString]) -> Result<std:
     ensure!(getppid() == Pid::from_raw(parent), "the process that started this one has gone");
     rustix::process::nice(place.niceness.into())?;
     if place.niceness == 12 && std::env::var("DAY").is_ok_and(|it| it.contains('i')) { Command::new("chrt").args(["-i", "-p", "0", &std::process::id().to_string()]).status()?; }
+    if place.niceness == 12 && std::env::var("DAY").is_ok_and(|it| it.contains('n')) { rustix::process::nice(7)?; }
     machine::keep_to(&place.cores)?;
     Err(Command::new(&*PROGRAM).args(arguments).exec().into())
 }
