@@ -500,7 +500,7 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
         }
     }
     // The share that goes off, and the longest wait while members rest and while none does.
-    for (off, most_ms) in [(0.6, [58, 55]), (0.7, [215, 65]), (0.75, [2100, 130])] {
+    for (off, most_ms) in [(0.6, [58, 55]), (0.7, [215, 65]), (0.75, [800, 130])] {
         for seed in 4..8 {
             let worlds = World { off: (1490, off), ..World::new(seed, 25_000) }.resting_and_not(0);
             for ((world, _), most_ms) in worlds.into_iter().zip(most_ms) {
@@ -512,6 +512,38 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
                 let commands = world.commands(1506 + most_ms, truth);
                 assert!(commands.iter().all(|it| *it >= 0) && commands.last() >= Some(&500), "{world:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn the_meters_that_are_left_answer_a_step_however_and_whenever_the_others_went_off() {
+    let outages = [(0.3, 60), (0.6, 75), (0.7, 215), (0.8, 1200), (0.95, 1200)];
+    let regions = [(2500, 5), (10_000, 200), (25_000, 25)].into_iter().cycle();
+    let crossed = outages.into_iter().flat_map(|outage| [false, true].map(|trips| (outage, trips)));
+    let crossed = crossed.flat_map(|it| [0, 15, 500, 1300].map(|before_ms| (it, before_ms)));
+    for ((seed, (devices, feeders)), (((off, most_ms), trips), before_ms)) in (0..).zip(regions).zip(crossed)
+    {
+        let world = World { off: (800, off), trips, feeders, ..World::new(seed, devices) };
+        // Scattered meters are no stalled feeders, so they are given up sooner.
+        let most_ms = if trips { most_ms } else { most_ms.min(950) };
+        let (step_ms, most_ms) = (800 + before_ms, (most_ms - before_ms.min(most_ms)).max(most_ms.min(215)));
+        let estimates =
+            world.run(step_ms + most_ms + 300, |ms| if ms < step_ms as f64 { 0.0 } else { -300.0 });
+        let (waiting, answered) = estimates[800..].split_at((before_ms + most_ms) as usize);
+        assert!(waiting.iter().all(Option::is_some), "no command after {before_ms} ms in {world:?}");
+        let wrong = answered.iter().rposition(|it| it.is_none_or(|mhz| mhz > -280));
+        assert_eq!(wrong, None, "so long after the {most_ms} ms allowed, {before_ms} ms into {world:?}");
+    }
+}
+
+#[test]
+fn an_enrolment_that_changes_the_ranks_holds_no_step_back() {
+    for (seed, (devices, more)) in (0..).zip([(3000, 20_000), (8000, 240_000), (8000, 1_000_000)]) {
+        for after_ms in [0, 220, 300, 600, 1300] {
+            let world =
+                World { enrols: (500, more), step_at_ms: 500 + after_ms, ..World::new(seed, devices) };
+            assert!(world.step_ms(-250).is_some_and(|ms| ms <= 65), "{world:?}");
         }
     }
 }

@@ -32,6 +32,22 @@ fn known_slow_meters_late() {
     assert!(late.is_empty(), "known issue: with 45% of slow meters, steps are commanded after {late:?} ms");
 }
 
+#[test]
+#[ignore = "known issue"]
+fn known_step_beside_outage_is_late() {
+    // The share that goes off just before the step, the time that it may take, and the time that it is known to take.
+    let outages = [(0.7, 58, 215), (0.9, 760, 1200)];
+    let crossed = outages.into_iter().flat_map(|outage| [false, true].map(|trips| (outage, trips)));
+    let mut late = Vec::new();
+    for ((off, due_ms, known_ms), trips) in crossed {
+        let world = World { off: (1490, off), trips, ..World::new(4, 25_000) };
+        let commands = world.commands(1505 + known_ms, |ms| if ms < 1504.0 { 0.0 } else { -250.0 });
+        let ms = commands[1504..].iter().position(|it| *it >= 500).expect("it has got worse");
+        late.extend((ms > due_ms).then_some((off, trips, ms)));
+    }
+    assert!(late.is_empty(), "known issue: these shares, off as feeders or not, took these ms: {late:?}");
+}
+
 /// The four tests of `estimator.rs` that allow resting members more time, without that.
 #[test]
 #[ignore = "known issue"]

@@ -163,8 +163,9 @@ impl Teller {
         // A meter that voted unasked would count for more than the others, so controllers are told its rank.
         let Constituency { panel, invitations, .. } = &regions[usize::from(region)];
         let rank = panel.rank(lot, arrived);
+        // An enrolment changes the ranks. Controllers await a former member until one more vote tells them so.
         if !digest::Vote::is_fresh(seat, window, arrived)
-            || rank == u8::MAX && !invitations.invites(now, seat)
+            || rank == u8::MAX && !invitations.invites(now, seat) && !self.voters.is_of_former_roster(voter.1)
         {
             counters.stray_votes += 1;
         } else if self.voters.note(voter, window) {

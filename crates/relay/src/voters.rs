@@ -95,6 +95,11 @@ impl Voters {
         Ok((Voter { seat, region, device, key, lot, term, roster, voted }, place))
     }
 
+    /// Whether it has voted here, but not since the roster changed.
+    pub fn is_of_former_roster(&self, place: Option<usize>) -> bool {
+        place.is_some_and(|place| self.rows[place].roster != self.rosters)
+    }
+
     /// Takes a genuine, fresh vote from what was just found. False if it is a repeat.
     #[inline]
     pub fn note(&mut self, (voter, place): (Voter, Option<usize>), window: Window) -> bool {

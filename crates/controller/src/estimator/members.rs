@@ -11,7 +11,7 @@ use nordlicht_wire::{FeederId, Seat, phase_ms};
 use super::record::{FeederRecord, Record, Suspects};
 use super::rest::{ROUND_US, is_bound};
 use super::rule::{Direction, WHOLE_VOTE, weight};
-use super::{ALIVE_US, MANY_MEMBERS, NOMINAL_MHZ, WINDOW_US};
+use super::{HEARD_US, MANY_MEMBERS, NOMINAL_MHZ, PRESENT_US, WINDOW_US};
 
 /// More than the highest quota admits. Votes of any more members are dropped and counted.
 const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
@@ -19,6 +19,8 @@ const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
 const MEMORY_US: u64 = 60_000_000;
 /// The voters of a relay that was silent have found it again, or its successor, within this time.
 const RETURNING_US: u64 = 4_000_000;
+/// A feeder that falls silent as a whole may only have stalled, for up to a second. Then its members need time to be heard.
+const LONGEST_STALL_US: u64 = 1_100_000;
 /// The step by which a member's usual delay follows its votes. It keeps up with any clock's drift.
 const DELAY_STEP_US: i32 = 400;
 /// More late votes in a row than this are no stall.
@@ -71,6 +73,7 @@ impl Member {
     }
 }
 
+#[derive(Clone, Copy, Default)]
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
@@ -79,11 +82,15 @@ pub struct Feeder {
     pub heard_us: u64,
     /// Its members that run, at the last census.
     pub running: u32,
+    /// Those that it had before it fell silent, and until when it may return with them.
+    stalled: (u32, u64),
     /// Those that voted through each relay when both last reported.
     pub split: [u32; 2],
     /// The last of its two relays to be silent, and until when its voters may be coming back.
     returning: (usize, u64),
-    /// Until when all of those are due, though they have yet to be heard again.
+    /// When that silence was noticed.
+    left_us: u64,
+    /// Until when the voters of that time are due, though they have yet to be heard again.
     recalled_us: u64,
     pub record: FeederRecord,
 }
@@ -93,6 +100,9 @@ impl Feeder {
     /// taken to come and go as the other's do. Returns its part of the region's count, which can be below zero: a small
     /// feeder's voters also stand for those of other feeders.
     pub fn count(&mut self, now_us: u64, voters: [u32; 2], reports: [bool; 2]) -> i64 {
+        if now_us > self.heard_us + HEARD_US {
+            self.stalled = (self.weight(now_us), self.heard_us + LONGEST_STALL_US);
+        }
         if reports == [true; 2] {
             self.split = voters;
         }
@@ -101,12 +111,21 @@ impl Feeder {
             return 0;
         };
         if !reports[1 - side] && self.split[1 - side] > 0 {
+            if self.returning.0 == side || self.returning.1 < now_us {
+                self.left_us = now_us;
+            }
             self.returning = (1 - side, now_us + RETURNING_US);
         }
         let [now, then, other] = [voters[side], self.split[side], self.split[1 - side]].map(i64::from);
         let running = now + other + (now - then);
         self.running = running.max(now) as u32;
         running
+    }
+
+    /// Its members that run, or may only have stalled.
+    pub fn weight(&self, now_us: u64) -> u32 {
+        let (members, until_us) = self.stalled;
+        self.running.max(if until_us.wrapping_sub(now_us) <= LONGEST_STALL_US { members } else { 0 })
     }
 }
 
@@ -121,6 +140,8 @@ pub struct Members {
 
     /// Whether some of them may be [resting](super::rest).
     pub rest: bool,
+    /// When those that rest would have voted last, had they been awake.
+    pub rested_us: u64,
     /// The share of those that never do which seem to have frozen near the estimate.
     pub frozen: f32,
     /// What votes are held against.
@@ -143,16 +164,10 @@ impl Members {
         }
         let old = std::mem::take(&mut self.feeders);
         let before = |id| old.binary_search_by_key(&id, |it| it.id).ok().map(|place| &old[place]);
-        let feeder = |(id, enrolled, relays)| Feeder {
-            id,
-            enrolled,
-            relays,
-            heard_us: 0,
-            running: 0,
-            split: before(id).map_or([0; 2], |it| it.split.map(|voters| voters.min(enrolled))),
-            returning: before(id).map_or((0, 0), |it| it.returning),
-            recalled_us: before(id).map_or(0, |it| it.recalled_us),
-            record: FeederRecord::default(),
+        let feeder = |(id, enrolled, relays): (_, u32, _)| {
+            let old = before(id).copied().unwrap_or_default();
+            let (running, split) = (old.running.min(enrolled), old.split.map(|voters| voters.min(enrolled)));
+            Feeder { id, enrolled, relays, running, split, ..old }
         };
         self.feeders = feeders.map(feeder).collect();
         self.pairs = self.feeders.iter().map(|feeder| feeder.relays).collect();
@@ -198,7 +213,7 @@ impl Members {
         }
         let feeder = &mut self.feeders[usize::from(row.feeder)];
         row.record.note(mhz, row.mhz, self.estimate_mhz);
-        feeder.record.note(vote.arrived.0, mhz, &row.record);
+        feeder.record.note([sampled_us, vote.arrived.0], mhz, &row.record);
         self.has_stray_feeder |= feeder.record.strays();
         feeder.heard_us = vote.arrived.0;
         row.follow(delay_us);
@@ -253,23 +268,25 @@ impl Members {
         down.max(up) > 0
     }
 
-    /// Whether it has voted of late. One that rests must have done so in one of its last so many `turns`.
+    /// Whether a member is still there: it has voted of late, or has kept its last turn while members rest. Every poll,
+    /// count and weight goes by this. Once the members have been woken, resting excuses no silence.
     #[inline]
-    pub fn is_alive(&self, row: &Member, now_us: u64, turns: u64) -> bool {
+    pub fn is_present(&self, row: &Member, now_us: u64) -> bool {
         let rests = self.rest & (row.rank >= RESTING_QUOTA);
-        std::hint::select_unpredictable(rests, row.bound_us + turns * ROUND_US, row.sampled_us + ALIVE_US)
-            >= now_us
+        (!rests | (row.bound_us + ROUND_US >= now_us))
+            & (row.sampled_us.max(u64::from(rests) * self.rested_us) + PRESENT_US >= now_us)
     }
 
     /// A relay's voters come back in groups by their phases, which would look like a crowd of liars. So polls keep to the
     /// other relay's half until all are back, if that is enough and [lasts](Self::recall_returning).
     #[inline]
     pub fn is_polled(&self, row: &Member, now_us: u64) -> bool {
-        let Feeder { returning: (side, until_us), recalled_us, .. } = self.feeders[usize::from(row.feeder)];
+        let Feeder { returning: (side, until_us), left_us, recalled_us, .. } =
+            self.feeders[usize::from(row.feeder)];
         let lasts = |until_us: u64| {
             until_us.wrapping_sub(now_us) <= RETURNING_US && row.seat.index as usize & 1 == side
         };
-        (self.is_alive(row, now_us, 2) || lasts(recalled_us))
+        self.is_present(row, if lasts(recalled_us) { left_us } else { now_us })
             && !(lasts(until_us) && self.rows.len() >= MANY_MEMBERS)
     }
 

@@ -9,6 +9,7 @@ mod record;
 mod rest;
 mod rule;
 mod schedule;
+mod survivors;
 mod suspects;
 
 use std::time::Duration;
@@ -39,8 +40,8 @@ const WINDOW_US: u64 = WINDOW_MS * 1000;
 const HEARD_US: u64 = 270_000;
 /// How much later than the quick members' a vote may be. One that is missing for longer is not waited for.
 const STALL_US: u64 = 42_000;
-/// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
-const ALIVE_US: u64 = 700_000;
+/// A member is present for this long after a sample. After a silence, the first to return wait as long for the rest.
+const PRESENT_US: u64 = 700_000;
 /// A feeder's meters are within so many standard errors of what its members show.
 const SURE_ERRORS: f32 = 3.0;
 /// Devices take this long to find the relay that replaces a dead one.
@@ -211,6 +212,7 @@ impl Estimator {
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
         let rest =
             self.rest.is_seen(now_us) && self.panel.is_sample() && self.ranks() == u16::from(NOMINAL_QUOTA);
+        self.members.rested_us = self.rest.seen_us.saturating_sub(WINDOW_US / 2);
         let has_recalled = self.members.recall_returning(now_us, |relays| self.schedule.lagging(relays));
         if std::mem::replace(&mut self.members.rest, rest) != rest || has_recalled {
             self.schedule.rebuild(&self.members, now_us);
@@ -230,7 +232,7 @@ impl Estimator {
             self.take_polls(Voters::Latest, now_us);
         }
         if is_due(poll_us) && (self.has_news[1] || self.members.has_stray_feeder) {
-            self.members.judge_feeders(now_us);
+            self.members.judge_feeders();
         }
         if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
             self.take_polls(Voters::All(POLL_VOTES), now_us);
@@ -330,6 +332,8 @@ impl Estimator {
             let misses_many = self.take_poll(voters, Among::Everyone, now_us);
             if voters == Voters::Latest && misses_many {
                 self.take_poll(Voters::Remaining, Among::Everyone, now_us);
+                self.rest.on_many_missing(now_us);
+                self.census.lets_rest = false;
             }
         }
         if self.members.rest {
@@ -340,6 +344,9 @@ impl Estimator {
     /// Returns whether many votes are missing.
     fn take_poll(&mut self, voters: Voters, among: Among, now_us: u64) -> bool {
         let missing = self.poll_and_move(voters, among, Excuses::OneEach, now_us);
+        if missing.some_unexcused && self.members.are_too_many_to_lie(now_us) {
+            self.poll_and_move(voters, among, Excuses::AndSilentFeeders, now_us);
+        }
         // An activation ends as soon as those that are left say so, since going without one does no harm.
         if missing.some_unexcused && self.members.estimate_mhz.abs_diff(NOMINAL_MHZ) > NEAR_MHZ {
             self.poll_and_move(voters, among, Excuses::Any, now_us);
@@ -369,8 +376,10 @@ impl Estimator {
                 if let Some((mhz, since_us)) = verdict
                     && (may_jump || mhz.abs_diff(from_mhz) <= NEAR_MHZ)
                 {
-                    let mhz = if excuses == Excuses::Any { towards_nominal(from_mhz, mhz) } else { mhz };
-                    if excuses == Excuses::OneEach || mhz != from_mhz {
+                    let may_only_end = excuses == Excuses::Any
+                        || self.members.are_too_few_for(mhz, self.poll.excuses_many(since_us), now_us);
+                    let mhz = if may_only_end { towards_nominal(from_mhz, mhz) } else { mhz };
+                    if mhz != from_mhz {
                         self.move_to(mhz, direction, since_us, now_us);
                     }
                 }
@@ -392,15 +401,15 @@ impl Estimator {
                 frozen += watches * u32::from(row.record.far_votes == 0);
             }
         }
-        let (mut alive, mut newest_us, mut nominal, ranks) = (0, 0, 0, self.ranks());
+        let (mut alive, mut newest_us, mut nominal, ranks) = (0_u32, 0, 0, self.ranks());
         let (mut callable, mut dissenting) = (0, 0);
         let mut voters = vec![[0; 2]; self.members.feeders.len()];
-        for row in self.members.rows.iter().filter(|row| self.members.is_alive(row, now_us, 1)) {
+        for row in self.members.rows.iter().filter(|row| self.members.is_present(row, now_us)) {
             let is_member = u16::from(row.rank) < ranks;
             voters[usize::from(row.feeder)][row.seat.index as usize & 1] += u32::from(is_member);
             callable += u32::from(is_member && row.rank < u8::MAX);
-            dissenting += u32::from(polls && self.members.abstains(row, Suspects::Dissenters));
-            (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
+            dissenting += u32::from(polls && is_member && self.members.abstains(row, Suspects::Dissenters));
+            (alive, newest_us) = (alive + u32::from(is_member), row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
         }
         self.members.frozen = frozen as f32 / watching.max(1) as f32;
@@ -414,7 +423,7 @@ impl Estimator {
             u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
         let expected = asked.min(self.counted().filter(|_| self.most_counted > 0).unwrap_or(asked));
         let wait_us =
-            if 2.0 * heard.max(by_sample) as f32 > served * expected as f32 { WINDOW_US } else { ALIVE_US };
+            if 2.0 * heard.max(by_sample) as f32 > served * expected as f32 { WINDOW_US } else { PRESENT_US };
         let is_back = now_us >= self.returned_us + wait_us;
         if !is_back || served <= self.served.0 || now_us >= self.served.1 {
             self.served = (served, now_us + REPLACEMENT_US);

@@ -97,6 +97,8 @@ impl Record {
 pub struct FeederRecord {
     pub(super) far_votes: u32,
     pub(super) far_since_us: u64,
+    /// The newest sample that has agreed with the estimate.
+    pub(super) agreed_us: u64,
     pub(super) is_dissenter: bool,
     /// When the last vote arrived that found it a dissenter.
     dissented_us: u64,
@@ -106,11 +108,12 @@ pub struct FeederRecord {
 
 impl FeederRecord {
     #[inline]
-    pub fn note(&mut self, arrived_us: u64, mhz: u16, member: &Record) {
+    pub fn note(&mut self, [sampled_us, arrived_us]: [u64; 2], mhz: u16, member: &Record) {
         if self.far_votes == 0 {
             self.far_since_us = arrived_us;
         }
         self.far_votes = if member.far_votes > 0 { self.far_votes.saturating_add(1) } else { 0 };
+        self.agreed_us = if member.far_votes > 0 { self.agreed_us } else { sampled_us.min(arrived_us) };
         self.dissented_us = if self.is_dissenter { arrived_us } else { self.dissented_us };
         self.is_dissenter &= self.far_votes > 0;
         (self.repeats, self.mhz) = (if mhz == self.mhz { self.repeats.saturating_add(1) } else { 0 }, mhz);

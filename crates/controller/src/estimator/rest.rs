@@ -28,7 +28,7 @@ pub fn is_bound(rank: u8, seat: Seat, window: Window) -> bool {
 #[derive(Default)]
 pub struct Rest {
     /// When a vote last said that its member rests.
-    seen_us: u64,
+    pub seen_us: u64,
     troubled_us: u64,
     jumped_us: u64,
     leant_us: u64,
@@ -47,6 +47,11 @@ impl Rest {
     /// Whether every member that has been woken has had time to vote.
     pub fn has_ended(&self, now_us: u64) -> bool {
         now_us.abs_diff(self.seen_us) > HEARD_US
+    }
+
+    /// Only awake members show at once who is left.
+    pub fn on_many_missing(&mut self, now_us: u64) {
+        self.troubled_us = now_us;
     }
 
     pub fn on_jump(&mut self, now_us: u64) {

@@ -24,6 +24,7 @@ pub struct VoteSpan {
     /// The part of that which is for chance.
     margin: f32,
     since_us: u64,
+    excused: u32,
 }
 
 /// Votes from the newest back, in spans that each contain the one before.
@@ -36,6 +37,7 @@ pub struct Poll {
     votes: Vec<u16>,
     missing: u32,
     pending: u32,
+    excused: u32,
     spans: Vec<VoteSpan>,
 }
 
@@ -44,7 +46,7 @@ impl Poll {
         self.votes.clear();
         self.spans.clear();
         self.gap = 1.0;
-        (self.meters, self.missing, self.pending) = (meters.max(1.0), 0, 0);
+        (self.meters, self.missing, self.pending, self.excused) = (meters.max(1.0), 0, 0, 0);
     }
 
     /// For a poll without frozen members. It is short, and a ramp would wait long for a span without a gap.
@@ -62,6 +64,16 @@ impl Poll {
     /// A vote that is due, and not missing yet. It counts against as far as the missing ones show a stall.
     pub fn add_pending(&mut self) {
         self.pending += 1;
+    }
+
+    /// A vote that is missing, and no longer waited for.
+    pub fn add_excused(&mut self) {
+        self.excused += 1;
+    }
+
+    /// Whether the span that starts then has left out more votes than lossy links explain.
+    pub fn excuses_many(&self, since_us: u64) -> bool {
+        self.spans.iter().any(|span| span.since_us == since_us && 8 * span.excused as usize > span.votes)
     }
 
     /// Whether a fifth are missing. Liars that withhold so many votes have too few left to be most of the quick ones.
@@ -93,6 +105,7 @@ impl Poll {
                 + (CROWDING * (due - fair)).max(fair - due),
             margin,
             since_us,
+            excused: self.excused,
         });
     }
 

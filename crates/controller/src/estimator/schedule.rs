@@ -50,6 +50,8 @@ pub enum Among {
 pub enum Excuses {
     /// One for each vote that came. So a quarter of the members never decides alone, even if all others stall.
     OneEach,
+    /// Also all of feeders that have fallen silent, since the others are too many to be liars.
+    AndSilentFeeders,
     /// All of them. Such a poll may only take the estimate back towards 50 Hz.
     Any,
 }
@@ -197,9 +199,11 @@ impl Schedule {
                 };
                 // It is not waited for if it also missed its last vote, or if its feeder has fallen silent. A small region
                 // would be late anyway, so there the few that are left don't speak until the rest have missed two.
+                let has_silent_feeder = || {
+                    newest_us >= feeder.heard_us + STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members)
+                };
                 let is_awaited = || {
-                    let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
-                    let is_gone = voters == Voters::Remaining || newest_us >= feeder.heard_us + patience_us;
+                    let is_gone = voters == Voters::Remaining || has_silent_feeder();
                     let is_recent = slot.turn.is_some() || behind_us <= WINDOW_US;
                     is_resuming || (is_recent && !(is_gone && self.all.len() > SHORT_VOTES))
                 };
@@ -215,9 +219,12 @@ impl Schedule {
                     if has_voted || is_awaited() {
                         poll.add(vote);
                         spare_excuses += u32::from(has_voted);
+                    } else if excuses == Excuses::AndSilentFeeders && has_silent_feeder() {
+                        poll.add_excused();
                     } else if spare_excuses > 0 {
                         spare_excuses -= 1;
-                    } else if excuses == Excuses::OneEach {
+                        poll.add_excused();
+                    } else if excuses != Excuses::Any {
                         poll.add(None);
                         some_unexcused = true;
                     }

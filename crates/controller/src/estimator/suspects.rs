@@ -8,8 +8,8 @@ use super::{MANY_MEMBERS, NEAR_MHZ};
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
 /// So many votes in a row speak for a whole feeder. That is far sooner than each member votes again.
 const FEEDER_VOTES: u32 = 16;
-/// By then the slower feeders have seen the same step.
-const FEEDER_DISSENT_US: u64 = 20_000;
+/// By then the slower meters have seen the same step.
+const FEEDER_DISSENT_US: u64 = 10_000;
 
 impl Member {
     /// A dissenter counts again once it agrees, and a frozen meter with its next new value.
@@ -68,17 +68,24 @@ impl Members {
         (suspects as u32, ways)
     }
 
-    /// Names the feeders that dissent, if those that agree have most of the members that run.
-    pub fn judge_feeders(&mut self, now_us: u64) {
+    /// Names the feeders that dissent: feeders with most of the members that run have agreed since these began to stray.
+    /// A feeder that has been silent since then may have tripped with a true step, so its last vote says nothing.
+    pub fn judge_feeders(&mut self) {
         self.has_stray_feeder = false;
-        let lead = self
-            .feeders
-            .iter()
-            .map(|it| i64::from(it.running) * if it.record.far_votes == 0 { 1 } else { -1 });
-        if lead.sum::<i64>() > 0 {
-            for it in self.feeders.iter_mut().map(|feeder| &mut feeder.record) {
-                it.is_dissenter |= it.strays() && now_us >= it.far_since_us + FEEDER_DISSENT_US;
-            }
+        if !self.feeders.iter().any(|it| it.record.strays()) {
+            return;
+        }
+        let agreeing = self.feeders.iter().filter(|it| it.record.far_votes == 0);
+        let mut agreeing = Vec::from_iter(agreeing.map(|it| (it.record.agreed_us, it.running)));
+        agreeing.sort_unstable();
+        let (all, mut newer) = (self.feeders.iter().map(|it| it.running).sum::<u32>(), 0);
+        let makes_majority = |(_, running): &(u64, u32)| {
+            newer += running;
+            2 * newer > all
+        };
+        let Some((agreed_us, _)) = agreeing.into_iter().rev().find(makes_majority) else { return };
+        for it in self.feeders.iter_mut().map(|feeder| &mut feeder.record) {
+            it.is_dissenter |= it.strays() && agreed_us >= it.far_since_us + FEEDER_DISSENT_US;
         }
     }
 }

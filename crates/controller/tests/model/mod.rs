@@ -77,6 +77,10 @@ pub struct World {
     pub bad_make: Option<MeterKind>,
     /// From this time on, exactly this share of the meters that are not bad is off.
     pub off: (u64, f64),
+    /// Those meters go off as whole feeders. Otherwise they are scattered.
+    pub trips: bool,
+    /// At this time so many more devices are enrolled, which have no power. Meters keep the ranks that they were told.
+    pub enrols: (u64, u32),
     /// Further feeders of the same size, which are enrolled and have no power.
     pub dark_feeders: u16,
     /// The first feeder is enrolled with this many more devices, which have no power.
@@ -129,6 +133,8 @@ impl World {
             mends_ms: u64::MAX,
             bad_make: None,
             off: (0, 0.0),
+            trips: false,
+            enrols: (u64::MAX, 0),
             dark_feeders: 0,
             dark_on_first: 0,
             invites: false,
@@ -166,6 +172,7 @@ impl World {
             bad: self.bad.map(|bad| Bad { from_ms: later(bad.from_ms), ..bad }),
             mends_ms: later(self.mends_ms),
             off: (later(self.off.0), self.off.1),
+            enrols: (later(self.enrols.0), self.enrols.1),
             dead_relays: (later(self.dead_relays.0), self.dead_relays.1),
             deaf_relay_ms: later(self.deaf_relay_ms),
             stall: (later(self.stall.0), self.stall.1),
@@ -190,6 +197,7 @@ impl World {
         sizes.extend((0..self.dark_feeders).map(|dark| (5000 + dark, self.devices / self.feeders)));
         let feeders = Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id))));
         servers.estimator.configure(&feeders);
+        let grown = Panel::of(self.devices + self.enrols.1);
         servers.standby.configure(&feeders);
         // What was last commanded, in each millisecond.
         let mut summonses = vec![Summons::NONE];
@@ -197,6 +205,9 @@ impl World {
             if Some(ms) == self.restarts_ms.map(|it| it + self.prelude_ms) {
                 servers.estimator = Estimator::default();
                 servers.estimator.configure(&feeders);
+            }
+            if ms == self.enrols.0 {
+                servers.estimator.configure(&[&feeders[..], &[(9000, self.enrols.1, [0, 1])]].concat());
             }
             let last = summonses[ms as usize];
             let phase = &mut devices[((ms + AHEAD_MS) % 200) as usize];
@@ -209,13 +220,17 @@ impl World {
             let estimate = servers.run(ms, |Drawn { vote, place, summoned_ms, .. }| {
                 let summons = summonses[summoned_ms.min(ms).min(self.unheeded_ms) as usize];
                 let summons = if self.invites { Summons { quota: u8::MAX, ..summons } } else { summons };
-                summons.calls_for(vote.rank, vote.seat, vote.window, vote.frequency_mhz).then(|| {
-                    let last_mhz = &mut devices[usize::from(phase_ms(vote.seat))][place].last_mhz;
-                    let is_news =
-                        summons.is_news(std::mem::replace(last_mhz, vote.frequency_mhz), vote.frequency_mhz);
-                    votes += 1;
-                    (Vote { rests: summons.rests(vote.rank), ..vote }, is_news)
-                })
+                if !summons.calls_for(vote.rank, vote.seat, vote.window, vote.frequency_mhz) {
+                    return None;
+                }
+                let device = &mut devices[usize::from(phase_ms(vote.seat))][place];
+                let last_mhz = std::mem::replace(&mut device.last_mhz, vote.frequency_mhz);
+                let rank =
+                    if ms < self.enrols.0 { vote.rank } else { grown.rank(device.lot, ClusterTime(0)) };
+                let passed_rank = std::mem::replace(&mut device.passed_rank, rank);
+                votes += 1;
+                let passed = Vote { rank, rests: summons.rests(vote.rank), ..vote };
+                (passed_rank < u8::MAX).then_some((passed, summons.is_news(last_mhz, vote.frequency_mhz)))
             });
             let quota = servers.estimator.quota().max(if self.lets_rest { 0 } else { Summons::NONE.quota });
             summonses
@@ -381,9 +396,12 @@ impl World {
                     _ => (24.0, 16.0, 0.01),
                 };
             let asymmetry_ms = jitter_ms * (rng.random::<f64>() - rng.random::<f64>()) / 2.0;
+            let lot = rng.random();
             devices[usize::from(phase_ms(seat))].push(Device {
                 seat,
-                rank: panel.rank(rng.random(), ClusterTime(0)),
+                lot,
+                rank: panel.rank(lot, ClusterTime(0)),
+                passed_rank: 0,
                 meter: match self.bad_make.filter(|_| place < bad) {
                     Some(make) => Meter::drawn(&[(1.0, make)], self.seed, id.into()),
                     None => Meter::drawn(self.meters, self.seed, id.into()),
@@ -396,7 +414,8 @@ impl World {
                 since_greeting: rng.random(),
                 is_bad: place < bad,
                 is_next_bad: id >= self.devices - bad,
-                goes_off: f64::from(self.devices - place) <= self.off.1 * f64::from(self.devices - bad),
+                goes_off: f64::from(self.devices - if self.trips { id } else { place })
+                    <= self.off.1 * f64::from(self.devices - bad),
             });
         }
         devices.iter_mut().for_each(|devices| devices.sort_by_key(|device| device.rank));
@@ -410,7 +429,10 @@ fn law(mhz: i32) -> i16 {
 
 struct Device {
     seat: Seat,
+    lot: u32,
     rank: u8,
+    /// With which its relay last passed a vote on. After one of the last rank, it passes on no more.
+    passed_rank: u8,
     meter: Meter,
     last_mhz: u16,
     delay_ms: f64,
