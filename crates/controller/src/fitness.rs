@@ -46,7 +46,8 @@ struct Course {
 }
 
 impl Course {
-    /// What it tells its rivals. One that is short of CPU is prompt now and then, and must not take a region with that.
+    /// What it holds against its rivals' points. One that is short of CPU is prompt now and then, and must neither take
+    /// nor keep a region with that.
     fn offer(&mut self, now: Mono, points: u32, if_slow: u32) -> u32 {
         if points > self.points && std::mem::take(&mut self.has_fallen) {
             self.dips.on_recovery(now);
@@ -143,7 +144,9 @@ impl Fitness {
                 Contact::Slow if sighted => points.saturating_sub(1),
                 _ => 0,
             };
-            let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
+            let if_slow = region.pairs.values().sum::<u32>().saturating_mul(self::points([Contact::Slow; 2]));
+            let offered = self.courses.entry(id).or_default().offer(now, reach, if_slow.saturating_sub(1));
+            let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&offered));
             // One that still serves every device on time hands over as by choice, so no step falls into the gap.
             let is_served =
                 |pair: &[u16; 2]| pair.iter().any(|it| relays.contact(now, *it) == Contact::Prompt);
@@ -170,9 +173,7 @@ impl Fitness {
             } else {
                 self.leaving.remove(&id);
             }
-            let if_slow = region.pairs.values().sum::<u32>().saturating_mul(self::points([Contact::Slow; 2]));
-            mine.points
-                .insert(id, self.courses.entry(id).or_default().offer(now, reach, if_slow.saturating_sub(1)));
+            mine.points.insert(id, offered);
             mine.uninformed.extend((now >= region.informed_until).then_some(id));
         }
         self.gossip(me, context, regions, mine, out);

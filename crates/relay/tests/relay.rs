@@ -232,8 +232,12 @@ fn teller(reception: &Reception) -> Teller {
 
 /// The seats and ranks of the votes that controller 0 gets.
 fn passed_on(teller: &mut Teller) -> Vec<(Seat, u8)> {
+    passed_on_at(teller, TIME)
+}
+
+fn passed_on_at(teller: &mut Teller, time: ClusterTime) -> Vec<(Seat, u8)> {
     let mut out = Outbox::default();
-    teller.digest(at(0), TIME, &mut out);
+    teller.digest(at(0), time, &mut out);
     let digests =
         out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).map(|(_, message)| match message {
             Message::Control(ControlMessage::Digest(digest)) => digest,
@@ -278,6 +282,33 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
 }
 
 #[test]
+fn a_member_that_an_enrolment_takes_off_the_panel_is_passed_on_once_more() {
+    let rank = |meters, seat: &Seat| Panel::of(meters).rank(KEY.key_and_lot(seat.index).1, TIME);
+    let seat = (0..6000).rev().map(|index| Seat { feeder: 0, index });
+    let seat = seat.filter(|it| phase_ms(*it) < 100).find(|it| rank(200_000, it) == u8::MAX).unwrap();
+    let (mut relay, mut teller, mut ranks) = (reception(0), Teller::new(KEY), Vec::new());
+    for (step, meters) in [(0, 6000), (1, 200_000), (2, 0)] {
+        if meters > 0 {
+            place(&mut relay, 1 + step, [0, 1], meters);
+            teller.configure(relay.electorate());
+            // Others take up the invitations.
+            (10_000..13_000).for_each(|device| _ = greet(&mut relay, device % meters, 1, 100, 0));
+        }
+        let time = ClusterTime(TIME.0 + step * 200_000);
+        let (window, counter) = (time.window(), 1 + step as u32);
+        let vote =
+            Vote { seat, boot: 1, counter, is_news: true, rests: false, window, frequency_mhz: 49_000 };
+        teller.on_datagram(
+            at(0),
+            time,
+            (address(9), Duration::ZERO, &vote.seal(&KEY.device_key(seat.index))),
+        );
+        ranks.extend(passed_on_at(&mut teller, time).into_iter().map(|(_, rank)| rank));
+    }
+    assert_eq!(ranks, [rank(6000, &seat), u8::MAX]);
+}
+
+#[test]
 fn a_vote_and_a_hello_that_come_together_both_count_whichever_half_gets_them() {
     let (seat, key) =
         ((0..).map(|index| Seat { feeder: 0, index }).find(|it| phase_ms(*it) < 100).unwrap(), KEY);
@@ -315,9 +346,13 @@ fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes
         accept_us: 400_000,
         ..Default::default()
     };
+    signed(&head, issued)
+}
+
+fn signed(head: &CommandHead, issued: Mono) -> Bytes {
     let anchor = Anchor { clock: BOOT, issued, slack_us: 0 };
     Bytes::copy_from_slice(Command::sign(
-        &head,
+        head,
         &[anchor],
         &[],
         &[],
@@ -354,6 +389,25 @@ fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
     dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change, &[]);
     let sent: Vec<u64> = (1..).map_while(|ms| next(&mut dispatch, ms)).map(|(seq, _)| seq).collect();
     assert_eq!(sent, [[3; 10].as_slice(), &[1; 9]].concat());
+}
+
+#[test]
+fn a_split_command_is_no_more_work_than_a_whole_one() {
+    let mut dispatch = Dispatch::new(BOOT);
+    serve(&mut dispatch, 0, (0..1280).map(|port| Listener { feeder: port % 40, ..listener(port, 10) }));
+    for feeder in 0..40 {
+        let (fence, accept_us) = (Fence { epoch: Epoch(1), seq: 1 + u64::from(feeder) }, 400_000);
+        let head =
+            CommandHead { first_feeder: feeder, last_feeder: feeder, fence, accept_us, ..Default::default() };
+        dispatch.push(at(0), signed(&head, at(0)), Purpose::Change, &[]);
+    }
+    assert_eq!(dispatch.backlog(), 1280);
+    let batches = Vec::from_iter((1..).map_while(|ms| dispatch.next_batch(at(ms))));
+    assert_eq!(batches.len(), 40);
+    for batch in batches {
+        let feeder = Command::parse(&batch.signed).unwrap().head.first_feeder;
+        assert_eq!(batch.addresses().filter(|it| it.port() % 40 == feeder).count(), 32);
+    }
 }
 
 #[test]

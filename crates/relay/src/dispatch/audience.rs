@@ -38,7 +38,7 @@ pub struct Audience {
     /// None is empty.
     lists: BTreeMap<Group, List>,
     /// A table for each feeder, since commands wait while one grows.
-    places: FxHashMap<FeederId, FxHashMap<SocketAddr, Place>>,
+    places: BTreeMap<FeederId, FxHashMap<SocketAddr, Place>>,
     /// Another relay's listeners, and until when they are served. Some may have become this relay's own.
     loan: (Vec<(FeederId, SocketAddr)>, Mono),
     /// Those that have greeted since their last command.
@@ -95,8 +95,9 @@ impl Audience {
         places.filter(|it| wanted(it.group)).map(|it| self.lists[&it.group][it.index as usize]).collect()
     }
 
-    /// Borrowed or not, the most urgent first.
-    pub fn lists(&mut self, now: Mono) -> impl Iterator<Item = (Group, List)> {
+    /// The listeners on these feeders, borrowed or not, the most urgent first. Picking them out costs time for each of
+    /// them, and none for the region's others.
+    pub fn lists(&mut self, now: Mono, feeders: RangeInclusive<FeederId>) -> BTreeMap<Group, List> {
         if now >= self.loan.1 {
             for (feeder, address) in
                 self.loan.0.split_off(self.loan.0.len().saturating_sub(GIVEN_BACK_AT_ONCE))
@@ -106,7 +107,20 @@ impl Audience {
                 }
             }
         }
-        self.lists.iter().map(|(group, list)| (*group, Arc::clone(list)))
+        let mut ends = self.places.first_key_value().into_iter().chain(self.places.last_key_value());
+        if ends.all(|(feeder, _)| feeders.contains(feeder)) {
+            return self.lists.clone();
+        }
+        let mut lists = BTreeMap::<Group, Vec<Listener>>::new();
+        let tables = self.places.range(feeders.start()..).take_while(|(it, _)| *it <= feeders.end());
+        for Place { group, index, .. } in tables.flat_map(|(_, places)| places.values()) {
+            lists.entry(*group).or_default().push(self.lists[group][*index as usize]);
+        }
+        lists.into_iter().map(|(group, list)| (group, list.into())).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lists.is_empty()
     }
 
     fn place(&self, feeder: FeederId, address: SocketAddr) -> Option<&Place> {
@@ -141,7 +155,7 @@ mod tests {
             for (act, feeder, port, band) in words {
                 let address = ([10, 0, 0, 1], port).into();
                 let listener = Listener { address, feeder, round_trip_ms: 20 * band, is_first: true, partner: None };
-                let in_use = Vec::from_iter(audience.lists(Mono(0)));
+                let in_use = Vec::from_iter(audience.lists(Mono(0), 0..=2));
                 let before = all(&in_use);
                 match act {
                     0 => (audience.list(listener, Thrift::None), _ = wanted.insert((feeder, port), (listener, true))),
@@ -155,7 +169,7 @@ mod tests {
             }
             for now in [Mono(0), Mono(0) + LOAN] {
                 wanted.retain(|_, (_, is_own)| *is_own || now == Mono(0));
-                let lists = Vec::from_iter(audience.lists(now));
+                let lists = Vec::from_iter(audience.lists(now, 0..=2));
                 prop_assert!(lists.iter().all(|(group, list)| list.iter().all(|it| Group::of(it, Thrift::None) == *group)));
                 let mut listed = all(&lists);
                 listed.sort_by_key(|it| (it.feeder, it.address.port()));

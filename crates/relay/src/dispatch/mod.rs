@@ -74,9 +74,17 @@ struct Job {
     expires: Mono,
     /// Each has somebody waiting.
     queues: Vec<Queue>,
+    /// The copy that is due first, and the place of its queue.
+    next: Option<(Due, usize)>,
 }
 
 impl Job {
+    /// Call it after any change to the queues.
+    fn tidy(&mut self) {
+        self.queues.retain(|queue| queue.due().is_some());
+        self.next = self.queues.iter().filter_map(Queue::due).zip(0..).min_by_key(|(due, _)| due.by);
+    }
+
     fn succeed(&mut self, old: &Self) {
         for queue in &mut self.queues {
             old.queues.iter().find(|it| it.group == queue.group).inspect(|old| queue.succeed(old));
@@ -92,16 +100,13 @@ fn covers(head: &CommandHead, other: &CommandHead) -> bool {
 /// Some copies of one command.
 pub struct Batch {
     pub signed: Bytes,
-    head: CommandHead,
     deliveries: List,
     range: Range<usize>,
 }
 
 impl Batch {
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        let feeders = self.head.first_feeder..=self.head.last_feeder;
-        let listeners = self.deliveries[self.range.clone()].iter();
-        listeners.filter(move |listener| feeders.contains(&listener.feeder)).map(|listener| listener.address)
+        self.deliveries[self.range.clone()].iter().map(|listener| listener.address)
     }
 }
 
@@ -180,7 +185,8 @@ impl Dispatch {
     /// Everyone whom this relay serves, borrowed or not. A region may have many lists, each more urgent than the next.
     pub fn lists(&mut self, now: Mono) -> Vec<(RegionId, List)> {
         let regions = (0..=RegionId::MAX).zip(&mut self.regions);
-        regions.flat_map(|(id, region)| region.audience.lists(now).map(move |(_, list)| (id, list))).collect()
+        let lists = regions.map(|(id, region)| (id, region.audience.lists(now, 0..=FeederId::MAX)));
+        lists.flat_map(|(id, lists)| lists.into_values().map(move |list| (id, list))).collect()
     }
 
     /// Serves these too, until they have had time to greet this relay.
@@ -208,8 +214,9 @@ impl Dispatch {
         let last = &region.last;
         if head.first_feeder <= last.last_feeder || head.activation() != last.activation() {
             region.news = region.weigh(now, &job.head, purpose, absent.len());
+            region.first_copies = 0;
         }
-        (region.last, region.first_copies) = (job.head, 0);
+        region.last = job.head;
         let (news, worth) = (region.news, region.said.weigh(now, &job.signed, purpose, absent));
         let is_spared = |group: Group| {
             group.thrift.does_without(worth, group.is_second)
@@ -230,7 +237,7 @@ impl Dispatch {
             job.queues.push(queue);
         }
         self.throttle.first_copies = self.regions.iter().map(|region| region.first_copies).sum();
-        job.queues.retain(|queue| queue.due().is_some());
+        job.tidy();
         self.jobs.extend((!job.queues.is_empty()).then_some(job));
         if self.jobs.len() > MAX_JOBS {
             self.jobs.remove(0);
@@ -250,17 +257,19 @@ impl Dispatch {
             && !is_second_copy
             && now + self.jobs[index].queues[queue].group.slack() > by + SLOW_STEP
         {
-            let queues = self.jobs.iter_mut().flat_map(|job| &mut job.queues);
-            queues.for_each(|queue| queue.put_off_second_copies(now + GIVING_WAY));
+            for job in &mut self.jobs {
+                job.queues.iter_mut().for_each(|queue| queue.put_off_second_copies(now + GIVING_WAY));
+                job.tidy();
+            }
         }
         if !self.throttle.wait(now, news, BATCH).is_zero() {
             return None;
         }
         let job = &mut self.jobs[index];
         let (deliveries, range) = job.queues[queue].take(BATCH);
-        let batch = Batch { signed: job.signed.clone(), head: job.head, deliveries, range };
-        self.throttle.on_sent(now, news, batch.addresses().count());
-        job.queues.retain(|queue| queue.due().is_some());
+        let batch = Batch { signed: job.signed.clone(), deliveries, range };
+        self.throttle.on_sent(now, news, batch.range.len());
+        job.tidy();
         if job.queues.is_empty() {
             self.slowest_fan_out.note(now, now.since(self.jobs.remove(index).arrived));
             self.finished += 1;
@@ -305,9 +314,7 @@ impl Dispatch {
 
     /// The copy that is due first, across all regions, with the places of its job and queue.
     fn most_urgent(&self) -> Option<(Due, usize, usize)> {
-        let all = self.jobs.iter().enumerate().flat_map(|(index, job)| {
-            job.queues.iter().enumerate().filter_map(move |(queue, it)| Some((it.due()?, index, queue)))
-        });
+        let all = self.jobs.iter().zip(0..).filter_map(|(job, index)| job.next.map(|it| (it.0, index, it.1)));
         all.min_by_key(|(due, ..)| due.by)
     }
 
@@ -320,9 +327,16 @@ impl Dispatch {
         self.slowest_arrival.note(now, now.since(issued));
         let region = self.regions.get_mut(usize::from(head.region))?;
         let superseded = self.jobs.iter().any(|job| covers(&job.head, &head) && job.head.fence >= head.fence);
-        let queues = Vec::from_iter(region.audience.lists(now).map(|(group, list)| Queue::new(group, list)));
-        let is_live =
-            head.fence.epoch >= region.last.fence.epoch && !superseded && now < expires && !queues.is_empty();
-        is_live.then_some(Job { head, signed, arrived: now, expires, queues })
+        let lists = region.audience.lists(now, head.first_feeder..=head.last_feeder);
+        let queues = Vec::from_iter(lists.into_iter().map(|(group, list)| Queue::new(group, list)));
+        let is_live = head.fence.epoch >= region.last.fence.epoch && !superseded && now < expires;
+        (is_live && !region.audience.is_empty()).then_some(Job {
+            head,
+            signed,
+            arrived: now,
+            expires,
+            queues,
+            next: None,
+        })
     }
 }
