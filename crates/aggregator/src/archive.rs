@@ -146,8 +146,10 @@ fn tend(
     let (now, settings) = (node.now(), &view.map.settings);
     lock(&gauges.0).unkept_since.get_or_insert(now);
     lock(&gauges.0).suspect.take().into_iter().for_each(|file| upkeep.suspect(file));
-    let round =
-        upkeep.tend(&Cluster { now, at: view.time, catalogue, roster: &view.roster, settings }, whole_roster);
+    let relays =
+        &Vec::from_iter(view.map.with_role(nordlicht_core::Role::Relay).filter_map(|(_, info)| info.public));
+    let cluster = Cluster { now, at: view.time, catalogue, roster: &view.roster, settings, relays };
+    let round = upkeep.tend(&cluster, whole_roster);
     lock(&gauges.0).unkept_since.take_if(|_| round.troubles.is_empty());
     if let Some(stock) = &round.stock {
         tracing::warn!(

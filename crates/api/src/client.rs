@@ -24,7 +24,7 @@ use ureq::http::{Method, Response, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use self::bearer::Bearer;
-pub use self::bearer::{local_user, mint, usual_expiry_ms};
+pub use self::bearer::{local_user, mint, mint_for_coordinators, usual_expiry_ms};
 pub use self::order::Ticket;
 pub use crate::error::Error;
 use crate::failover::{self, Pulse};

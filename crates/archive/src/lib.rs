@@ -3,6 +3,7 @@
 mod audit;
 mod contents;
 mod erasure;
+mod histories;
 mod lives;
 mod logs;
 mod rebuild;
@@ -15,7 +16,7 @@ mod upkeep;
 mod vacancy;
 
 pub use logs::{Hour, Logs};
-pub use rebuild::{Rebuilt, damaged_among, rebuild};
+pub use rebuild::{Rebuilt, Wanted, damaged_among, rebuild};
 pub use recovery::newest_roster;
 pub use s3::{of_cluster, of_node, open};
 pub use upkeep::{Cluster, Round, Upkeep};

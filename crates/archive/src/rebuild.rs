@@ -1,5 +1,6 @@
 //! Reading from the archive what a cluster needs to start again.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use nordlicht_wire::Window;
 use rayon::prelude::*;
 
 use crate::contents::{Contents, Doubt, REQUESTS, Search, loss_of_all};
+use crate::histories;
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Record};
 
@@ -27,22 +29,49 @@ pub struct Rebuilt {
     pub faults: Vec<String>,
     /// False for a manifest of 0.3, which doesn't say which files there must be.
     pub is_listed: bool,
+    /// If the cluster has been restored: which history this is of, and how to choose another.
+    pub choice: Option<String>,
 }
 
-/// Whatever had not reached the archive is recorded as lost, up to `now`. `founded_ms` chooses among clusters that
-/// have shared the archive. `each_file` is called with the number of files that have to be opened.
+/// What tells the real cluster from others that have used its archive.
+#[derive(Clone, Copy, Default)]
+pub struct Wanted<'a> {
+    /// The operator's choice of a life, and of one of its histories.
+    pub founded_ms: Option<u64>,
+    pub written_ms: Option<u64>,
+    /// The public addresses of the relays that it is to have.
+    pub relays: &'a [SocketAddr],
+}
+
+/// Whatever had not reached the archive is recorded as lost, up to `now`.
+/// `each_file` is called with the number of files that have to be opened.
 pub fn rebuild(
     archive: &Archive,
     now: ClusterTime,
-    founded_ms: Option<u64>,
+    wanted: Wanted,
     each_file: impl Fn(usize) + Sync,
 ) -> Result<Rebuilt> {
-    let objects = &archive.0.objects("").context("cannot list the archive")?;
-    let lives = Lives::load(archive, objects)?;
-    let (life, manifest) = lives.choose(founded_ms)?;
+    let mut objects = archive.0.objects("").context("cannot list the archive")?;
+    let lives = Lives::load(archive, &objects)?;
+    let (life, mut manifest) = lives.choose(wanted.founded_ms)?;
+    let histories = histories::load(archive, life, &objects)?;
+    let place = histories::choose(&histories, wanted.relays, wanted.written_ms)?;
+    if place > 0 {
+        let (name, chosen) = &histories[place][0];
+        objects.retain(|(other, _)| match Roster::numbers(life, other) {
+            Some(numbers) => numbers[0] <= chosen.roster,
+            None => Manifest::numbers(life, other).is_none() || other <= name,
+        });
+        manifest = chosen;
+    }
+    let choice = (histories.len() > 1).then(|| {
+        let (ms, all) = (manifest.at.ms(), histories::listing(&histories));
+        format!("The cluster has been restored. This is its history that last wrote at {ms}. If that was a rehearsal, choose again:{all}")
+    });
+    let objects = &objects;
     let (roster_name, roster) = Roster::newest(archive, life, objects)?
         .context("the archive has no roster of this cluster that can be read, so no reading has a device")?;
-    let (is_shared, feeders) = (lives.has_younger(life, Life(None)), roster.feeders().len());
+    let (is_shared, feeders) = (place > 0 || lives.has_younger(life, Life(None)), roster.feeders().len());
     let search = Search { archive, objects, manifest: Some((life, manifest)), is_shared, feeders };
     let Contents { files, unreadable, mut doubts } = search.run(|_| true, each_file)?;
     let of_files = doubts.len();
@@ -98,7 +127,7 @@ pub fn rebuild(
     faults.rotate_right(of_records);
     let settings = Settings { safeguards: manifest.safeguards.clone(), ..manifest.settings.clone() };
     let is_listed = manifest.lists.is_some();
-    Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
+    Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed, choice })
 }
 
 /// Reads every byte of these files' objects, and returns the damaged ones with a line for each. `each_file` is called after each.

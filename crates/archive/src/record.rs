@@ -4,6 +4,7 @@
 //! be read counts. Each roster and manifest is there twice, since an older one is no copy of it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -92,9 +93,17 @@ pub struct Manifest {
     /// Those of the settings, whose own encoding lacks them.
     #[serde(default)]
     pub safeguards: Safeguards,
+    /// The relays' public addresses.
+    #[serde(default)]
+    pub relays: Vec<SocketAddr>,
 }
 
 impl Manifest {
+    /// What names its history: the end of the time that the last restore has undone.
+    pub fn last_restore(&self) -> Option<Window> {
+        self.undone.times.last().map(|undone| undone.end)
+    }
+
     /// Its losses for another catalogue, which has neither the files nor the logs whose return would withdraw them.
     pub fn final_losses(&self) -> impl Iterator<Item = Loss> {
         self.losses.iter().map(Loss::for_good)

@@ -9,6 +9,7 @@ use nordlicht_core::{ClusterTime, Mono, Roster};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
+use crate::histories::{self, History};
 use crate::record::{Life, List, Manifest, Objects, Record, copies};
 use crate::upkeep::Cluster;
 
@@ -60,7 +61,7 @@ impl Recorder {
         complete_until: Window,
         whole_roster: impl FnOnce() -> io::Result<Roster>,
     ) -> io::Result<Option<Vec<String>>> {
-        let &Cluster { now, at, catalogue, roster, settings } = cluster;
+        let &Cluster { now, at, catalogue, roster, settings, relays } = cluster;
         let life = Life(Some(catalogue.founded));
         // The lists tell of the others.
         let losses =
@@ -74,6 +75,7 @@ impl Recorder {
             losses: losses.cloned().collect(),
             settings: nordlicht_core::Settings { safeguards: Default::default(), ..settings.clone() },
             safeguards: settings.safeguards.clone(),
+            relays: relays.to_vec(),
             roster: 0,
             lists: Some(self.name_lists(life, catalogue)),
             damaged: catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied().collect(),
@@ -125,7 +127,7 @@ impl Recorder {
         for copy in copies(ahead.map_or(&name, |(newest, _)| newest)).iter().filter(|_| !is_kept) {
             Manifest { at, roster: self.archived_roster, ..manifest.clone() }.save(archive, copy)?;
         }
-        let outdated = self.outdated(archive, now, life)?;
+        let outdated = self.outdated(archive, now, life, catalogue.kept_from)?;
         self.manifest = Some(manifest);
         Ok(Some(outdated))
     }
@@ -192,28 +194,45 @@ impl Recorder {
     }
 
     /// A record goes only once [`KEPT`] later ones have been read.
-    fn outdated(&mut self, archive: &Archive, now: Mono, life: Life) -> io::Result<Vec<String>> {
+    fn outdated(
+        &mut self,
+        archive: &Archive,
+        now: Mono,
+        life: Life,
+        kept_from: Window,
+    ) -> io::Result<Vec<String>> {
         let objects = life.records(archive)?;
-        let (mut outdated, mut named, mut sound) = (Vec::new(), BTreeSet::new(), [0, 0]);
-        for object in Manifest::among(life, &objects) {
-            if sound[0] == KEPT {
-                outdated.push(object.0.clone());
-            } else if let Some(manifest) = Manifest::load(archive, object)? {
-                named.extend(manifest.lists.into_iter().flatten());
-                sound[0] += 1;
-            }
+        let (mut outdated, mut named, mut named_rosters) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let histories = histories::load(archive, life, &objects)?;
+        // An earlier history may be the real one, beside a rehearsal. Its records stay for as long as its readings do.
+        let stays =
+            |(place, history): &(usize, &History)| *place == 0 || history[0].1.at.window() > kept_from;
+        let kept =
+            histories.iter().enumerate().filter(stays).flat_map(|(_, history)| history.iter().take(KEPT));
+        let mut kept_names = BTreeSet::new();
+        for (name, manifest) in kept {
+            named.extend(manifest.lists.iter().flatten());
+            named_rosters.insert(manifest.roster);
+            kept_names.insert(name);
         }
-        let rosters = Roster::among(life, &objects);
+        if let Some((oldest, _)) = histories.first().and_then(|history| history.get(KEPT - 1)) {
+            let names = Manifest::among(life, &objects).into_iter().map(|object| &object.0);
+            outdated.extend(names.filter(|name| *name < oldest && !kept_names.contains(name)).cloned());
+        }
+        let (rosters, mut sound) = (Roster::among(life, &objects), 0);
         for object in rosters.iter().filter(|_| rosters.len() > KEPT) {
-            if sound[1] == KEPT {
-                outdated.push(object.0.clone());
+            if sound == KEPT {
+                let is_named =
+                    Roster::numbers(life, &object.0).is_some_and(|it| named_rosters.contains(&it[0]));
+                outdated.extend((!is_named).then(|| object.0.clone()));
             } else if self.read.contains_key(&object.0) || Roster::load(archive, object)?.is_some() {
                 self.read.entry(object.0.clone()).or_insert(now);
-                sound[1] += 1;
+                sound += 1;
             }
         }
-        let strays =
-            List::among(life, &objects).into_iter().filter(|it| sound[0] > 0 && !named.contains(&it.0));
+        let strays = List::among(life, &objects)
+            .into_iter()
+            .filter(|it| !histories.is_empty() && !named.contains(&it.0));
         self.strays =
             strays.map(|it| (it.0.clone(), self.strays.get(&it.0).copied().unwrap_or(now))).collect();
         let old = self.strays.iter().filter(|(_, since)| now.since(**since) >= STRAY_LIFE);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone, has_archive};
@@ -33,6 +34,8 @@ pub struct Cluster<'a> {
     /// Its counts of seats are enough.
     pub roster: &'a Roster,
     pub settings: &'a Settings,
+    /// Their public addresses.
+    pub relays: &'a [SocketAddr],
 }
 
 #[derive(Debug, Default, PartialEq)]

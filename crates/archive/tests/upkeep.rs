@@ -1,12 +1,15 @@
 //! Holding an archive in memory against a catalogue, and reading a catalogue back from it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_archive::{Cluster, Logs, Rebuilt, Round, Upkeep, damaged_among, newest_roster, rebuild};
+use nordlicht_archive::{
+    Cluster, Logs, Rebuilt, Round, Upkeep, Wanted, damaged_among, newest_roster, rebuild,
+};
 use nordlicht_core::catalogue::{
     ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Finding, Miscount, Recollection, Seal,
     Undone,
@@ -66,7 +69,7 @@ impl Store {
     }
 
     fn rebuild(&self) -> Rebuilt {
-        rebuild(&self.archive(), NOW, None, |_| ()).unwrap()
+        rebuild(&self.archive(), NOW, Wanted::default(), |_| ()).unwrap()
     }
 }
 
@@ -114,6 +117,7 @@ struct Life {
     settings_version: u64,
     now: Mono,
     at: ClusterTime,
+    relay: SocketAddr,
 }
 
 impl Life {
@@ -128,6 +132,7 @@ impl Life {
             roster_version: 0,
             settings_version: 0,
             now: Mono(0),
+            relay: ([10, 0, 0, 1], 7000).into(),
         }
     }
 
@@ -154,7 +159,14 @@ impl Life {
         let version = self.roster_version + u64::from(self.seats);
         let roster = &Roster::new(version, Roster::numbered(&[self.seats], 1).feeders().to_vec());
         let settings = &Settings { version: self.settings_version, ..Settings::new(1, Droop::default()) };
-        let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
+        let cluster = Cluster {
+            now: self.now,
+            at: self.at,
+            catalogue: &self.catalogue,
+            roster,
+            settings,
+            relays: &[self.relay],
+        };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
         if let Some(stock) = &round.stock {
             self.change(Change::Audited(stock.clone()));
@@ -381,11 +393,17 @@ fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
     new.seal(&[5]);
     assert!(new.tend(60).is_recorded && new.upkeep.unlisted() == 2);
 
-    let refusal = rebuild(&old.store.archive(), NOW, None, |_| ()).err().unwrap().to_string();
+    let refusal = rebuild(&old.store.archive(), NOW, Wanted::default(), |_| ()).err().unwrap().to_string();
     for life in [&old, &new] {
         let founded = life.catalogue.founded.ms();
         assert!(refusal.contains(&format!("--founded {founded}:")), "{refusal}");
-        let rebuilt = rebuild(&old.store.archive(), NOW, Some(founded), |_| ()).unwrap();
+        let rebuilt = rebuild(
+            &old.store.archive(),
+            NOW,
+            Wanted { founded_ms: Some(founded), ..Wanted::default() },
+            |_| (),
+        )
+        .unwrap();
         assert!(rebuilt.catalogue.files().eq(life.catalogue.files()));
         assert_eq!(rebuilt.roster.feeders()[0].seats(), life.seats);
         assert_eq!(rebuilt.catalogue.losses[0].windows, life.catalogue.sealed_until()..NOW.window());
@@ -544,9 +562,10 @@ fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
     restored.settle();
     assert_eq!((restored.ids(), restored.catalogue.losses), (real.ids(), vec![]));
 
-    let refusal = rebuild(&store.archive(), NOW, None, |_| ()).err().unwrap().to_string();
+    let refusal = rebuild(&store.archive(), NOW, Wanted::default(), |_| ()).err().unwrap().to_string();
     assert!(refusal.contains("--founded 0"), "{refusal}");
-    let rebuilt = rebuild(&store.archive(), NOW, Some(0), |_| ()).unwrap();
+    let rebuilt =
+        rebuild(&store.archive(), NOW, Wanted { founded_ms: Some(0), ..Wanted::default() }, |_| ()).unwrap();
     assert!(rebuilt.catalogue.files().eq(real.catalogue.files()) && rebuilt.roster.feeders()[0].seats() == 7);
 }
 
@@ -576,7 +595,7 @@ fn a_cluster_that_has_nothing_new_to_record_still_shows_that_it_outlives_a_rehea
     Life::rebuilt(&real.store, ClusterTime(real.at.0 + 1_000_000)).settle();
     real.tend(10);
     assert!(
-        rebuild(&real.store.archive(), NOW, None, |_| ())
+        rebuild(&real.store.archive(), NOW, Wanted::default(), |_| ())
             .is_err_and(|it| it.to_string().contains("--founded"))
     );
 }
@@ -604,12 +623,26 @@ fn a_long_history_comes_back_in_parts_without_opening_its_files() {
 
 /// As release 0.3.0 left it: 98 readings of six feeders, in three files.
 fn former() -> Store {
+    left_by("0.3.0")
+}
+
+fn left_by(release: &str) -> Store {
     let store = Store::default();
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/0.3.0")).unwrap().flatten() {
+    for entry in
+        std::fs::read_dir(format!("{}/tests/{release}", env!("CARGO_MANIFEST_DIR"))).unwrap().flatten()
+    {
         let bytes = Bytes::from(std::fs::read(entry.path()).unwrap());
         store.put(entry.file_name().to_str().unwrap(), bytes.len() as u64, &|_| Ok(bytes.clone())).unwrap();
     }
     store
+}
+
+/// Its manifests name no relays.
+#[test]
+fn an_archive_of_0_6_rebuilds_whole() {
+    let Rebuilt { catalogue, roster, faults, choice, .. } = left_by("0.6.0").rebuild();
+    let seats = Vec::from_iter(roster.feeders().iter().map(|roll| roll.seats()));
+    assert_eq!((catalogue.files().count(), seats, faults, choice), (2, vec![2, 2], vec![], None));
 }
 
 #[test]
@@ -778,4 +811,29 @@ fn a_second_rebuild_reads_the_logs_of_both_former_lives_up_to_their_successors()
     });
     let logs = Logs::of_lives(&life.store.archive(), &life.catalogue).unwrap();
     assert!(logs.iter().map(|it| it.succeeded).eq(foundings.into_iter().chain([None])));
+}
+
+#[test]
+fn a_rehearsed_restore_deletes_no_record_and_a_rebuild_goes_by_the_relays_addresses() {
+    let mut real = Life::with(&[1, 2]);
+    real.settle();
+    let (records, real_ms) = (real.store.named("--"), real.at.ms());
+    let mut rehearsal = Life::restored(&real.store, real.catalogue.clone(), real.catalogue.sealed_until());
+    (rehearsal.relay, rehearsal.at) = (([10, 9, 9, 9], 7000).into(), ClusterTime(real.at.0 + 1_000_000));
+    for seats in 8..12 {
+        (rehearsal.seats, rehearsal.settings_version) = (seats, seats.into());
+        rehearsal.settle();
+    }
+    let left = real.store.named("--");
+    assert!(records.iter().all(|it| left.contains(it)), "{records:?} became {left:?}");
+    assert_eq!(real.store.named("manifest").len(), 2 + 4, "the rehearsal's own outdated records go");
+
+    let seats = |relays: &[SocketAddr], written_ms| {
+        let wanted = Wanted { relays, written_ms, ..Wanted::default() };
+        let rebuilt = rebuild(&real.store.archive(), rehearsal.at, wanted, |_| ()).ok()?;
+        assert!(rebuilt.faults.is_empty() && rebuilt.choice.is_some(), "{:?}", rebuilt.faults);
+        Some(rebuilt.roster.feeders()[0].seats())
+    };
+    assert_eq!([seats(&[real.relay], None), seats(&[rehearsal.relay], None)], [Some(7), Some(11)]);
+    assert_eq!([seats(&[], None), seats(&[rehearsal.relay], Some(real_ms))], [None, Some(7)]);
 }

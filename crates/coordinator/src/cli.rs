@@ -39,6 +39,9 @@ pub enum Command {
         /// Which cluster to rebuild if several have used the archive, as the refusal lists them
         #[arg(long, value_name = "MS")]
         founded: Option<u64>,
+        /// Which of its histories to rebuild if a restore was only a rehearsal, as `rebuild` lists them
+        #[arg(long, value_name = "MS")]
+        written: Option<u64>,
     },
 }
 
@@ -55,7 +58,7 @@ impl Command {
                 nordlicht_runtime::println!("{verdict}");
                 Ok(ExitCode::SUCCESS)
             }
-            Self::Rebuild { dir, founded } => rebuild::run(&dir, founded),
+            Self::Rebuild { dir, founded, written } => rebuild::run(&dir, founded, written),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use nordlicht_api::client::{local_user, mint};
+use nordlicht_api::client::mint_for_coordinators;
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request};
 use nordlicht_core::{Message, Role};
 use nordlicht_runtime::{ClusterDir, ask_coordinator};
@@ -17,8 +17,7 @@ const ALL_TRIES_TIMEOUT: Duration = Duration::from_secs(10);
 pub fn by_coordinators(dir: &Path, order: &Order, force: bool) -> Result<u64> {
     let dir = ClusterDir::open(dir)?;
     let request = Request::Order(order.clone());
-    // Only coordinators see this token, and they could give any order anyway. So no clock can stand in its way.
-    let (id, token) = (rand::random(), mint(&dir, request.needs(), local_user(), None, Vec::new())?);
+    let (id, token) = (rand::random(), mint_for_coordinators(&dir, request.needs())?);
     let (mut precondition, began) =
         (Precondition { seen: 0, force, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();

@@ -104,7 +104,7 @@ pub struct Task {
     outdone_by: Option<LogId>,
     /// The latest vote, and when it was first seen.
     ballot: (Option<Vote>, Instant),
-    /// The first committed entry that Raft has heard of since it started.
+    /// The lowest commit that Raft has heard of since it started. That is the first, unless a restore has shortened the log.
     replay_until: Option<u64>,
     digest: watch::Receiver<Option<Digest>>,
     /// Those that the others have named since the last check.
@@ -235,7 +235,8 @@ impl Task {
             let metrics = metrics.borrow_watched();
             // After a restart, Raft names the leader on its disk, which may be long gone. And whoever sees a leader
             // takes the state for the cluster's, which it is not in the middle of the log's replay.
-            self.replay_until = self.replay_until.or(metrics.cluster_committed.map(|id| id.index));
+            let committed = metrics.cluster_committed.map(|id| id.index);
+            self.replay_until = self.replay_until.into_iter().chain(committed).min();
             let has_replayed = metrics.cluster_committed.is_some()
                 && metrics.last_applied.map(|id| id.index) >= self.replay_until;
             let leader = metrics.current_leader.filter(|_| has_replayed);

@@ -140,6 +140,17 @@ pub fn mint(
     )
 }
 
+/// For an order that goes straight to the coordinators. They could give any order anyway, so no clock may stand in its way.
+/// Its errand shows that it has just been made with the admin key, and names no path of the API.
+pub fn mint_for_coordinators(dir: &ClusterDir, role: TokenRole) -> anyhow::Result<String> {
+    let (id, errand) =
+        (dated_id(rand::random(), None), Some(Errand { from_ms: 0, path: "coordinators".into() }));
+    sign(
+        dir,
+        &Token { id, name: local_user(), role, expires_ms: Some(u64::MAX), errand, regions: Vec::new() },
+    )
+}
+
 fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {
     Ok(token.mint_for_all(keys(dir))?)
 }

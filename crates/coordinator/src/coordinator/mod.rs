@@ -3,6 +3,7 @@
 mod additions;
 mod answers;
 pub mod background;
+mod drains;
 mod enrolment;
 mod folders;
 mod formats;
@@ -48,7 +49,7 @@ use self::safeguards::Keeper;
 use self::succession::Succession;
 use self::time::{TimeMark, Timekeeper};
 use self::unsaved_stop::UnsavedStop;
-use crate::catalogue::Thresholds;
+use crate::catalogue::{Limits, Thresholds};
 use crate::placement::watch::{Liveness, Opinion};
 use crate::proposals::ProposalGate;
 use crate::recovery::roster::Offers;
@@ -131,6 +132,7 @@ pub struct Coordinator<B = Worker> {
     unsaved_stop: UnsavedStop,
     succession: Succession,
     safeguards: Keeper,
+    limits: Limits,
     /// One for each kind of command that it [insists](Self::insist) on.
     gates: HashMap<Discriminant<Command>, ProposalGate>,
     /// One for all the ways in which an enrolment can leave the queue.
@@ -165,6 +167,7 @@ impl<B: Background> Coordinator<B> {
             started: now,
             first_voters: Voters { current, ..Voters::default() },
             safeguards: Keeper::new(setup.founding.as_deref()),
+            limits: setup.thresholds.limits,
             founding: setup.founding,
             state: Arc::default(),
             term: 0,
@@ -306,6 +309,7 @@ impl<B: Background> Coordinator<B> {
                         .collect(),
                     parting_relays,
                     recovery,
+                    limits: self.limits,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);

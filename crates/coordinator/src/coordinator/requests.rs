@@ -13,7 +13,9 @@ use nordlicht_state::{Command, Format, Signed, State, judge_drain, judge_removal
 use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
+use super::drains::judge_room;
 use super::unsaved_stop::{Stop, UnsavedStop};
+use crate::Limits;
 use crate::recovery::roster::Progress;
 
 /// More are refused as unavailable, except for as many emergency stops again.
@@ -36,6 +38,7 @@ pub struct Context<'a> {
     pub parting_relays: Vec<NodeId>,
     /// Set while the roster is a backup's.
     pub recovery: Option<Progress>,
+    pub limits: Limits,
 }
 
 #[derive(Debug)]
@@ -315,7 +318,12 @@ impl Requests {
                 match order {
                     Order::AddNode { node, .. } if !precondition.force => judge_addition(&cluster.map, node)?,
                     Order::Enrol { upload, parts } => state.judge_enrolment(upload, parts, &precondition)?,
-                    Order::DrainNode { node } => judge_drain(cluster, node, precondition.force)?,
+                    Order::DrainNode { node } => {
+                        judge_drain(cluster, node, precondition.force)?;
+                        if !precondition.force && !cluster.draining.contains(&node) {
+                            judge_room(cluster, node, context.limits)?;
+                        }
+                    }
                     Order::RemoveNode { node } if node.role == Role::Gateway => {
                         judge_removal(cluster, node, precondition.force)?
                     }

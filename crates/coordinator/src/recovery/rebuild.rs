@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use nordlicht_archive::Rebuilt;
+use nordlicht_archive::{Rebuilt, Wanted};
 use nordlicht_core::catalogue::File;
 use nordlicht_core::{ClusterTime, Role, Settings};
 use nordlicht_raft::LOG_FILE;
@@ -23,7 +23,7 @@ const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'F', 2];
 const FAULTS_SHOWN: usize = 100;
 
 /// Fails with 1 if the archive lacks files, though the cluster is prepared with all that it has.
-pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
+pub fn run(dir: &Path, founded_ms: Option<u64>, written_ms: Option<u64>) -> Result<ExitCode> {
     let cluster = ClusterDir::open(dir)?;
     let config =
         cluster.spec.archive.as_ref().context("the cluster file has no [archive] to rebuild from")?;
@@ -35,8 +35,9 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
     let (secrets, bar) = (cluster.archive_secrets()?, ProgressBar::no_length());
     let archive = nordlicht_archive::of_cluster(config, &secrets)?;
     let now = ClusterTime(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
-    let Rebuilt { mut catalogue, complete_until, roster, settings, mut faults, is_listed } =
-        nordlicht_archive::rebuild(&archive, now, founded_ms, |files| {
+    let relays = &Vec::from_iter(cluster.spec.with_role(Role::Relay).filter_map(|node| node.info().public));
+    let Rebuilt { mut catalogue, complete_until, roster, settings, mut faults, is_listed, choice } =
+        nordlicht_archive::rebuild(&archive, now, Wanted { founded_ms, written_ms, relays }, |files| {
             bar.set_length(files as u64);
             bar.inc(1);
         })?;
@@ -70,6 +71,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
     }
+    choice.inspect(|choice| println!("{choice}"));
     // The operator may not wait for the check, and it may fail.
     if !faults.is_empty() {
         println!("The archive is NOT COMPLETE:\n  {}", listing(&faults));
