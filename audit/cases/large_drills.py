@@ -77,4 +77,7 @@ CASES += [
     drill("storm-long-on-one-copy", "audit/cases/drills/storm-small-and-late.toml", long_on_one_copy, cores=1),
     drill("storm-long-on-one-copy", "drills/storm.toml", long_on_one_copy, cores=30),
     drill("direct-step-takes-seconds", "drills/direct-large.toml", step_of_seconds, cores=30),
+    drill(
+        "returned-uplink-reverts-devices", "audit/cases/drills/returned-uplink-reverts-devices.toml", reverted, cores=6
+    ),
 ]

@@ -99,12 +99,15 @@ impl Directory {
             link.hellos.spend(now, HELLO_GAP);
         }
         if let Some(name) = Name::of(kind, frame) {
-            self.claim(now, index, name)?;
+            // Nothing answers a vote, and a device may send its votes from another port than its readings.
+            if kind != Kind::Vote {
+                self.claim(now, index, name)?;
+                self.by_name.insert(name, index);
+            }
             let which = usize::from(matches!(name, Name::Device(_)));
             if self.links[usize::from(index)].names[which] != Some(name) {
                 self.rename(index, which, Some(name));
             }
-            self.by_name.insert(name, index);
         }
         if let Ok(hello) = Hello::peek(frame) {
             self.fan_out.on_hello(index, hello.round_trip_ms);
@@ -191,7 +194,7 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Join, Key, Servers};
+    use nordlicht_wire::{Join, Key, Servers, Vote, Window};
 
     use super::*;
 
@@ -244,6 +247,21 @@ mod tests {
             "the first has gone, or has another address"
         );
         assert!(hello(&mut directory, 6800).is_ok());
+    }
+
+    #[test]
+    fn votes_from_a_devices_old_port_do_not_keep_its_seat_from_the_new_one() {
+        let (mut directory, seat, window) = (Directory::default(), Seat { feeder: 0, index: 7 }, Window(0));
+        let vote =
+            Vote { seat, boot: 1, counter: 1, is_news: false, rests: false, window, frequency_mhz: 50_000 };
+        join(&mut directory, 0, 1, 7);
+        for ms in (200..4000).step_by(200) {
+            let old_port = ([127, 0, 0, 1], 1).into();
+            assert!(
+                directory.on_frame(Mono(ms * 1000), old_port, Kind::Vote, &vote.seal(&Key([0; 16]))).is_ok()
+            );
+            assert_eq!(join(&mut directory, ms, 2, 7).1, Some(if ms < 2000 { 1 } else { 2 }), "at {ms} ms");
+        }
     }
 
     #[test]
