@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use nordlicht_core::Mono;
 use nordlicht_wire::CommandHead;
+use rustc_hash::FxHashSet;
 
 use crate::Directory;
 
@@ -27,8 +28,11 @@ impl<T> CommandQueue<T> {
     ///
     /// One that seems superseded itself is queued too: without a key, a forged fence looks like a true one.
     pub fn push(&mut self, head: CommandHead, item: T) -> bool {
-        let feeders = |head: &CommandHead| (head.region, head.first_feeder, head.last_feeder);
-        self.0.retain(|(old, _)| feeders(old) != feeders(&head) || old.fence > head.fence);
+        self.0.retain(|(old, _)| !supersedes(&head, old));
+        self.append(head, item)
+    }
+
+    fn append(&mut self, head: CommandHead, item: T) -> bool {
         let overflows = self.0.len() == MAX_WAITING && self.pop().is_some();
         self.0.push_back((head, item));
         overflows
@@ -44,10 +48,31 @@ impl<T> CommandQueue<T> {
     }
 }
 
+fn supersedes(new: &CommandHead, old: &CommandHead) -> bool {
+    let feeders = |head: &CommandHead| (head.region, head.first_feeder, head.last_feeder);
+    feeders(old) == feeders(new) && old.fence <= new.fence
+}
+
 /// A command, and the listeners that it has yet to reach.
 struct Copies {
     signed: Vec<u8>,
-    listeners: std::vec::IntoIter<SocketAddr>,
+    listeners: Vec<SocketAddr>,
+}
+
+impl CommandQueue<Copies> {
+    /// Listeners that still wait for an older command keep their places, and get this one. So commands may come faster
+    /// than they can be sent, and starve nobody. Says whether another had to be dropped.
+    fn owe(&mut self, head: CommandHead, signed: &[u8], mut listeners: Vec<SocketAddr>) -> bool {
+        for (old, copies) in self.0.iter_mut().filter(|(old, _)| supersedes(&head, old)) {
+            (*old, copies.signed) = (head, signed.to_vec());
+            let waiting = FxHashSet::from_iter(&copies.listeners);
+            listeners.retain(|it| !waiting.contains(it));
+        }
+        if let Some((_, last)) = self.0.back_mut().filter(|(old, _)| supersedes(&head, old)) {
+            last.listeners.append(&mut listeners);
+        }
+        !listeners.is_empty() && self.append(head, Copies { signed: signed.to_vec(), listeners })
+    }
 }
 
 /// The copies for the links that a command may be for, and then those for the others, since headers can be false or old.
@@ -58,20 +83,16 @@ impl FanOuts {
     /// Takes a command from a relay, and says whether another had to be dropped before it reached its own links.
     pub fn on_command(&mut self, now: Mono, directory: &mut Directory, signed: &[u8]) -> bool {
         let Some(head) = directory.fan_out.admit(signed) else { return false };
-        let copies = |listeners: Vec<_>| Copies { signed: signed.to_vec(), listeners: listeners.into_iter() };
         let [own, others] = directory.listeners(now, &head);
-        if !others.is_empty() {
-            self.0[1].push(head, copies(others));
-        }
-        self.0[0].push(head, copies(own))
+        self.0[1].owe(head, signed, others);
+        self.0[0].owe(head, signed, own)
     }
 
     pub fn send_batch(&mut self, send: impl FnOnce(&[u8], &[SocketAddr])) {
         let CommandQueue(queue) = &mut self.0[usize::from(!self.is_urgent())];
         let Some((_, Copies { signed, listeners })) = queue.front_mut() else { return };
-        send(signed, &listeners.as_slice()[..listeners.len().min(BATCH)]);
-        listeners.nth(BATCH - 1);
-        queue.pop_front_if(|(_, copies)| copies.listeners.len() == 0);
+        send(signed, listeners.drain(..listeners.len().min(BATCH)).as_slice());
+        queue.pop_front_if(|(_, copies)| copies.listeners.is_empty());
     }
 
     /// Whether a link may be waiting for a command of its own.
@@ -129,6 +150,26 @@ mod tests {
             });
         }
         assert_eq!(sent, [(1, 64), (2, 64), (2, 64), (2, 22)]);
+    }
+
+    #[test]
+    fn commands_that_come_faster_than_they_can_be_sent_reach_every_link_in_turn() {
+        let (mut queue, mut directory, mut newest) =
+            (FanOuts::default(), Directory::default(), [[0; 300]; 2]);
+        for port in 0..300 {
+            directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Vote, &[]).unwrap();
+        }
+        for seq in 1..100 {
+            let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
+            let head = CommandHead { region: seq as u16 % 2, ..head(0, seq) };
+            queue.on_command(Mono(0), &mut directory, Command::sign(&head, &[], &[], &[], &key, buffer));
+            queue.send_batch(|signed, to| {
+                let CommandHead { region, fence, .. } = Command::parse(signed).unwrap().head;
+                assert!(fence.seq + 1 >= seq, "only each region's newest command is sent");
+                to.iter().for_each(|link| newest[usize::from(region)][usize::from(link.port())] = seq);
+            });
+            assert!(newest.as_flattened().iter().all(|served| seq - served <= 20), "at command {seq}");
+        }
     }
 
     #[test]
