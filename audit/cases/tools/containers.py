@@ -72,6 +72,26 @@ def cluster_runs_in_containers(stage: Stage) -> Wrong | None:
     return verdict(all(checks.values()), f"untrue: {[name for name, holds in checks.items() if not holds]}")
 
 
+@case
+def pinned_pods_are_evicted(stage: Stage) -> Wrong | None:
+    """The objects and the image must have the fields that the manuals of Kubernetes and containerd ask for."""
+    cluster = Deployment.init(stage.binary, stage.folder, [1])
+    edit(cluster, lambda text: 'data_root = "/var/lib/nordlicht"\n' + text)
+    objects = json.loads(subprocess.check_output([sys.executable, ROOT / "deploy/kubernetes", cluster.dir, "image"]))
+    pod = objects["items"][1]["spec"]["template"]["spec"]
+    borne = {it["key"].rpartition("/")[2] for it in pod.get("tolerations", []) if "tolerationSeconds" not in it}
+    subprocess.run([ROOT / "deploy/image", stage.binary, stage.folder / "image.tar"], check=True)
+    index = json.loads(subprocess.check_output(["tar", "-xOf", stage.folder / "image.tar", "index.json"]))
+    checks = {
+        "it outlasts a split": borne >= {"not-ready", "unreachable"},
+        "it outlasts a filling disk": "disk-pressure" in borne and pod["priorityClassName"] == "system-node-critical",
+        "it sees a late disk": pod["containers"][0]["volumeMounts"][1].get("mountPropagation") == "HostToContainer",
+        "it resolves a Service": pod.get("dnsPolicy") == "ClusterFirstWithHostNet",
+        "containerd knows its name": "io.containerd.image.name" in index["manifests"][0]["annotations"],
+    }
+    return verdict(all(checks.values()), f"untrue: {[name for name, holds in checks.items() if not holds]}")
+
+
 def start_pods(stage: Stage, image: Image, objects: list[Json]) -> dict[str, Container]:
     """On a machine that is prepared as the manual says."""
     secrets = {it["metadata"]["name"]: it for it in objects if it["kind"] == "Secret"}
