@@ -47,9 +47,10 @@ impl Bucket for Folder {
         bytes: u64,
         source: &dyn Fn(Range<u64>) -> io::Result<Bytes>,
     ) -> io::Result<()> {
-        // The next try uses the same draft, so a crash leaves none for good.
+        // The next try uses the same draft, so a crash leaves none for good. Readers of a folder skip names with a leading dot.
         let path = self.path.join(name);
-        let (folder, draft) = (partial::folder(&path), path.with_extension("partial"));
+        let folder = partial::folder(&path);
+        let draft = folder.join(format!(".{}.partial", path.file_stem().unwrap_or_default().display()));
         create(folder)?;
         let write = || {
             let mut file =
@@ -93,4 +94,22 @@ impl Bucket for Folder {
 pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_of_the_folder_skip_a_draft() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path()).unwrap();
+        let names = || Vec::from_iter(folder.objects("").unwrap().into_iter().map(|it| it.0));
+        let source = |_| {
+            assert_eq!(names(), [".07.partial"]);
+            Ok(Bytes::from_static(b"x"))
+        };
+        folder.put("07.parquet", 1, &source).unwrap();
+        assert_eq!(names(), ["07.parquet"]);
+    }
 }
