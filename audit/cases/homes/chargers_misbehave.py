@@ -15,10 +15,9 @@ from websockets import InvalidStatus
 from harness import within
 
 from ..case import Stage, Wrong, case, need, verdict
-from .charger import CAR_A, DOOR, PASSWORD, VOLTS, Charger, dial
-from .home import Alone
+from .charger import DOOR, OFFER_W, PASSWORD, Charger, dial
+from .site import Site
 
-EACH_W = 3 * (CAR_A - 6) * VOLTS
 NONSENSE: list[str | bytes] = [
     "",
     "[",
@@ -46,8 +45,7 @@ def chargers_misbehave(stage: Stage) -> Wrong | None:
     tls = ssl.create_default_context(cafile=stage.folder / "own.pem")
     odd, sound = chargers = [Charger("odd", tls=tls), Charger("sound", tls=tls)]
     door = DOOR + 'tls = { certificate = "own.pem", key = "key.pem" }\n'
-    home = Alone(stage, [it.start() for it in chargers], delay_ms=500, head=door)
-    need(home.offers("up", 2 * EACH_W, 60), home.log())
+    home = Site(stage, chargers, 2 * OFFER_W, head=door)
     home.activate(1)
     need(within(40, lambda: odd.amps == sound.amps == 6), chargers)
 
@@ -56,24 +54,24 @@ def chargers_misbehave(stage: Stage) -> Wrong | None:
     statuses = [asyncio.run(status_for(id, password, tls, offer)) for id, password, offer in callers]
     for frame in NONSENSE:
         odd.do(odd.socket.send(frame))
-    profiles = len(odd.profiles)
-    is_renewed = within(30, lambda: len(odd.profiles) > profiles and odd.amps == 6)
+    limits = len(odd.limits)
+    is_renewed = within(30, lambda: len(odd.limits) > limits and odd.amps == 6)
     if statuses != [401, 401, 401, 400] or not is_renewed or odd.connections != 1:
         return Wrong(f"the callers got {statuses}, and the charger is {odd}: {home.log()}")
 
     odd.is_online = False
     odd.do(odd.socket.close())
-    if not home.offers("up", EACH_W):
+    if not home.offers("up", OFFER_W):
         return Wrong(f"without the charger, the reserve is {home.reserve('up')} W")
     odd.behind_s, odd.is_online, began_ms = 0 if stage.control else 60, True, int(time.time() * 1000)
     if not stage.control:
         is_said = within(30, lambda: "its values are left out while their dates are off" in home.log())
         time.sleep(3)
         rows = home.cluster.pages("/v1/devices/0/readings?", "readings", began_ms, began_ms + 2000)
-        if rows or not is_said or home.reserve("up") > 1.05 * EACH_W:
+        if rows or not is_said or home.reserve("up") > 1.05 * OFFER_W:
             return Wrong(f"old values give {rows}, and a reserve of {home.reserve('up')} W: {home.log()}")
         odd.behind_s = 0
-    is_back = home.offers("up", 2 * EACH_W) and within(40, lambda: odd.amps == sound.amps == 6)
+    is_back = home.offers("up", 2 * OFFER_W) and within(40, lambda: odd.amps == sound.amps == 6)
     home.agent.terminate()
-    is_cleared = home.agent.wait(30) == 0 and odd.held == sound.held == (0, 0, 0)
+    is_cleared = home.agent.wait(30) == 0 and odd.profiles == sound.profiles == []
     return verdict(is_back and is_cleared, f"they are back: {is_back}. After the agent's end, they are {chargers}")

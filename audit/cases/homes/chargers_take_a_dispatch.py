@@ -14,17 +14,17 @@ from harness.tools import export
 
 from ..case import Stage, Wrong, case, verdict
 from ..dispatch import dispatch
-from .charger import CAR_A, DOOR, VOLTS, Charger
-from .home import Alone
+from .charger import CAR_A, VOLTS, Charger
+from .site import Site
 
 RESERVE_W = 7 * (CAR_A - 6) * VOLTS
 
 
 @case
 def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
-    steered = [Charger("three"), Charger("one", phases=1), Charger("slow", fixed_meter_s=7, answer_s=2)]
+    steered = [Charger("three"), Charger("one", car_phases=1), Charger("slow", fixed_meter_s=7, save_s=2)]
     chargers = [*steered, Charger("refusing", refuses=True)]
-    home = Alone(stage, [it.start() for it in chargers], delay_ms=500, head=DOOR)
+    home = Site(stage, chargers)
 
     def draw(amps: float, give_or_take: float = 0, seconds: float = 40) -> bool:
         return within(seconds, lambda: all(abs(it.amps - amps) <= give_or_take for it in steered))
@@ -46,7 +46,7 @@ def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
         return Wrong(f"the frequencies are {shown}, and the export has said {said}")
 
     home.cluster.order("emergency-stop")
-    if not within(20, lambda: all(it.held == (0, 0, 0) for it in steered)):
+    if not within(20, lambda: all(not it.profiles for it in steered)):
         return Wrong(f"a stop leaves {chargers}")
     home.cluster.order("resume")
     home.activate(1)
@@ -54,11 +54,10 @@ def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
         return Wrong(f"a setpoint after the stop leaves {chargers}")
     if not stage.control:
         home.agent.kill()
-        if not draw(CAR_A, seconds=11):
-            return Wrong(f"11 s after the agent's death, they are {chargers}")
+        if not within(32, lambda: not any(it.is_limited for it in steered)):
+            return Wrong(f"32 s after the agent's death, they are {chargers}")
 
-    # The first profile of each is its trial. Dates are in whole seconds.
-    apart_s = min(later[0] - it[0] for charger in steered for it, later in itertools.pairwise(charger.profiles[1:]))
-    least_a = min(amps for charger in steered for *_, amps in charger.profiles)
+    apart_s = min(later[0] - it[0] for charger in steered for it, later in itertools.pairwise(charger.limits))
+    least_a = min(amps for charger in steered for _, amps in charger.limits)
     has_said = "it refuses a charging profile" in home.log()
     return verdict(apart_s >= 3 and least_a >= 6 and has_said, f"profiles are {apart_s} s apart: {chargers}")

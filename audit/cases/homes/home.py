@@ -11,6 +11,8 @@ from ..case import Stage, need
 class Home:
     """Feeder 0 has 20 native meters, by default without headroom. Feeder 1 has the agent's appliances."""
 
+    first_id = 20
+
     def __init__(self, stage: Stage, *links: str, delay_ms: int = 1000, native_w: int = 0, tables: str = "") -> None:
         self.cluster = cluster = Deployment.init(stage.binary, stage.folder, [20, len(links)], tables=tables)
         cluster.start()
@@ -42,8 +44,8 @@ class Home:
     def offers(self, way: str, watts: int, seconds: float = 40) -> bool:
         return within(seconds, lambda: abs(self.reserve(way) - watts) <= 0.02 * watts + 20)
 
-    def wait_for_reserve(self, way: str, watts: int) -> None:
-        need(self.offers(way, watts), f"the reserve {way} is {self.reserve(way)} W, not {watts}")
+    def wait_for_reserve(self, way: str, watts: int, seconds: float = 40) -> None:
+        need(self.offers(way, watts, seconds), f"the reserve {way} is {self.reserve(way)} W, not {watts}")
 
     def wait_for_readings(self) -> None:
         wait_for("a saved reading", lambda: "its readings are saved" in self.log(), 40)
@@ -55,7 +57,7 @@ class Home:
         """The new measurements that the cluster saves of it in the next seconds."""
         began = int(time.time() * 1000)
         time.sleep(seconds + 2)
-        path = f"/v1/devices/{20 + appliance}/readings?"
+        path = f"/v1/devices/{self.first_id + appliance}/readings?"
         [rows] = wait_for("readings", lambda: [self.cluster.pages(path, "readings", began, began + 1000 * seconds)], 20)
         return [row for row in rows if not row.get("carried")]
 
@@ -67,7 +69,14 @@ class Home:
 class Alone(Home):
     """A region that has only the agent's appliances, dealt out to so many feeders."""
 
-    def __init__(self, stage: Stage, links: list[str], delay_ms: int = 1000, feeders: int = 1, head: str = "") -> None:
+    first_id = 0
+    launcher: tuple[str, ...] = ()
+    """The words before the agent's own."""
+
+    def __init__(
+        self, stage: Stage, links: list[str], delay_ms: int | None = 1000, feeders: int = 1, head: str = ""
+    ) -> None:
+        delay = f"delay_ms = {delay_ms}\n" if delay_ms else ""
         self.cluster = cluster = Deployment.init(stage.binary, stage.folder, [len(links) // feeders] * feeders)
         cluster.start()
         cluster.order("default-limit", "--w-per-device", "100000", "--force")
@@ -76,9 +85,11 @@ class Alone(Home):
             config.write(head)
             for id, keys in enumerate(cluster.cli("device-keys", f"0-{len(links) - 1}").splitlines()):
                 (stage.folder / f"{id}.json").write_text(keys)
-                config.write(f'[[appliance]]\nkeys = "{id}.json"\ndelay_ms = {delay_ms}\n{links[id]}\n')
+                config.write(f'[[appliance]]\nkeys = "{id}.json"\n{delay}{links[id]}\n')
         self.start_agent()
 
     def start_agent(self) -> None:
         log = (self.cluster.folder / "agent.log").open("a")
-        self.agent = subprocess.Popen([self.cluster.binary, "agent", "--config", self.config], stderr=log)
+        self.agent = subprocess.Popen(
+            [*self.launcher, self.cluster.binary, "agent", "--config", self.config], stderr=log
+        )

@@ -55,12 +55,16 @@ def serve(ports: range) -> None:
     asyncio.run(refresh_all())
 
 
-@case_by_name(cores=8)
-def one_agent_serves_a_park(stage: Stage) -> Wrong | None:
+def park(stage: Stage) -> Alone:
     ports = range(FIRST_PORT, FIRST_PORT + BATTERIES)
     for server in range(SERVERS):
         multiprocessing.get_context("fork").Process(target=serve, args=[ports[server::SERVERS]], daemon=True).start()
-    home = Alone(stage, [f'sunspec.address = "127.0.0.1:{port}"' for port in ports], feeders=4)
+    return Alone(stage, [f'sunspec.address = "127.0.0.1:{port}"' for port in ports], feeders=4)
+
+
+@case_by_name(cores=8)
+def one_agent_serves_a_park(stage: Stage) -> Wrong | None:
+    home = park(stage)
     home.offers("up", BATTERIES * RATED_W, 60)
     asked_w = 0 if stage.control else home.reserve("up") / 2
     if asked_w:

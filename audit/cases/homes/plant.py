@@ -14,7 +14,7 @@ class Plant:
 
     def __init__(self, own_w: int, least_w: int, most_w: int, percent: int | None = None, refresh_s: float = 1) -> None:
         self.own_w, self.least_w, self.most_w, self.percent = own_w, least_w, most_w, percent
-        self.refresh_s, self.expires = refresh_s, 0.0
+        self.refresh_s, self.expires, self.hz = refresh_s, 0.0, 50
         self.setpoint_w: float | None = None
         self.orders: list[tuple[float, float | None]] = []
 

@@ -1,6 +1,6 @@
 """An inverter takes 450 ms for each answer, and refreshes every second.
 
-It must hold a steady order, or not be offered.
+It must be offered, and hold a steady order.
 """
 
 import time
@@ -21,9 +21,7 @@ def starves_its_meter(stage: Stage) -> Wrong | None:
     )
     home.wait_for_readings()
     if not home.offers("up", 4500):
-        return verdict(
-            not stage.control and "not steered" in home.last_words(), f"it is not offered: {home.last_words()}"
-        )
+        return Wrong(f"it is not offered: {home.last_words()}")
     before = len(home.readings(10))
     home.activate(1)
     time.sleep(5)

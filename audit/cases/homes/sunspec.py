@@ -67,13 +67,13 @@ class Inverter:
                 self.words[at : at + len(packed) // 2] = [word for (word,) in struct.iter_unpack(">H", packed)]
 
     def measure(self, count: int) -> None:
-        watts, volts = -self.plant.power_w, 230 + count % 7
+        watts, hertz, volts = -self.plant.power_w, self.plant.hz, 230 + count % 7
         charge = 0xFFFF if self.plant.percent is None else 10 * self.plant.percent
         with self.lock:
-            self.put(701, W=watts, W_SF=0, Hz=50_000, Hz_SF=-3, LNV=volts, V_SF=0)
-            self.put(113, W=watts, Hz=50, PhVphA=volts)
+            self.put(701, W=watts, W_SF=0, Hz=1000 * hertz, Hz_SF=-3, LNV=volts, V_SF=0)
+            self.put(113, W=watts, Hz=hertz, PhVphA=volts)
             for model in (101, 103):
-                self.put(model, W=watts, W_SF=0, Hz=5000, Hz_SF=-2, PhVphA=volts, V_SF=0)
+                self.put(model, W=watts, W_SF=0, Hz=100 * hertz, Hz_SF=-2, PhVphA=volts, V_SF=0)
             self.put(124, ChaState=charge)
             self.put(713, SoC=charge)
             self.put(802, SoC=charge)
