@@ -57,6 +57,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A NAT that remembers a dead path](dead-flows.md)
 - [One agent for 2,000 inverters](agent-for-a-park.md)
 - [OCPP chargers](ocpp.md)
+- [What the agent claims](claims-of-the-agent.md)
 
 ## Saving readings
 

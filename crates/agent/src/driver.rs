@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, NewKeys, Path, Provision, Stop};
+use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, Lane, NewKeys, Path, Provision, Stop};
 use nordlicht_wire::{Command, KeyList, Refusal, Rejected, Values};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -54,7 +54,10 @@ impl Host for Firmware {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
-        self.uplink.send(*path.server, frame);
+        // A hello would renew a claim that no measurement backs.
+        if Lane::of(frame) == Lane::Gateways || !self.follower.is_silent(now()) {
+            self.uplink.send(*path.server, frame);
+        }
     }
 
     fn is_tunnelled(&self) -> bool {
@@ -134,15 +137,18 @@ impl Agent {
     ) -> Result<()> {
         let cadence = if let Link::Ocpp(config) = &link { config.cadence() } else { Cadence::BRISK };
         let ((plug, port), id) = (port::pair(cadence), self.firmware.keys.id);
-        let tenancy = std::mem::take(&mut self.tenancy);
-        let both = async {
-            tokio::join!(self.run_device(plug, ending), run_link(&link, &host, id, tenancy, port)).0
+        let (saves, changes) = watch::channel(self.firmware.saved.clone());
+        let all = async {
+            let device = self.firmware.run(plug, saves, ending);
+            tokio::join!(self.flash.keep(changes), device, run_link(&link, &host, id, self.tenancy, port)).0
         };
-        both.instrument(tracing::error_span!("device", id)).await
+        all.instrument(tracing::error_span!("device", id)).await
     }
+}
 
-    async fn run_device(&mut self, mut plug: Plug, mut ending: watch::Receiver<()>) -> Result<()> {
-        let host = &mut self.firmware;
+impl Firmware {
+    async fn run(&mut self, mut plug: Plug, saves: watch::Sender<Saved>, mut ending: watch::Receiver<()>) {
+        let host = self;
         let [telemetry_key, control_key] = host.keys.under(host.key_list());
         let provision = Provision {
             id: host.keys.id,
@@ -170,7 +176,7 @@ impl Agent {
                     }
                     device.wake(now(), host);
                 }
-                _ = ending.changed() => return Ok(()),
+                _ = ending.changed() => return,
             }
             let now = now();
             device.set_claim(now, host.follower.claim(now));
@@ -192,18 +198,26 @@ impl Agent {
                 info!("{state}: {cause}");
                 logged = (cause.into(), host.verdict);
             }
-            self.flash.keep(&host.saved).await?;
+            if saves.is_closed() {
+                return;
+            } else if *saves.borrow() != host.saved {
+                saves.send_replace(host.saved.clone());
+            }
         }
     }
 }
 
 async fn run_link(link: &Link, host: &sunspec::Host, id: u32, mut tenancy: Tenancy, mut port: Port) {
     let (mut warned, mut gathered) = ((String::new(), now()), mqtt::Gathered::default());
+    let mut session = None;
     while !port.is_closed() {
         let outcome = match link {
             Link::Sunspec(config) => sunspec::serve(config, host, &mut tenancy, &mut port).await,
             Link::Mqtt(config) => mqtt::serve(config, id, &mut gathered, &mut port).await,
-            Link::Ocpp(config) => ocpp::serve(config, &mut port).await,
+            Link::Ocpp(config) => {
+                ocpp::serve(config, session.get_or_insert_with(|| ocpp::Session::new(config)), &mut port)
+                    .await
+            }
         };
         let Err(cause) = outcome.map_err(|error| format!("{error:#}")) else { return };
         if cause != warned.0 || ms_between(warned.1, now()) >= REPEAT_WARNING_MS {

@@ -11,6 +11,7 @@ use nordlicht_device::{CommandKeys, Stop};
 use nordlicht_runtime::files::{OWNER_ONLY, Source, without_keys, write_toml};
 use nordlicht_wire::{DeviceId, Key, KeyList, RegionId, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 /// The start of 2026, in seconds since 1970.
 const FIRST_BOOT_S: u64 = 1_767_225_600;
@@ -147,16 +148,16 @@ impl Flash {
         self.path.with_extension(extension)
     }
 
+    /// As it was at the boot.
     pub fn saved(&self) -> &Saved {
         &self.saved
     }
 
-    /// Saves a change on another thread, so that a slow card doesn't delay the write that stops the appliance.
-    pub async fn keep(&mut self, saved: &Saved) -> Result<()> {
-        if self.saved != *saved {
-            let (path, copy) = (self.path.clone(), saved.clone());
-            tokio::task::spawn_blocking(move || copy.write(&path)).await??;
-            self.saved.clone_from(saved);
+    /// Saves each change on another thread, until the sender has gone. So a device never waits for the disk.
+    pub async fn keep(&self, mut changes: watch::Receiver<Saved>) -> Result<()> {
+        while changes.changed().await.is_ok() {
+            let (path, saved) = (self.path.clone(), changes.borrow_and_update().clone());
+            tokio::task::spawn_blocking(move || saved.write(&path)).await??;
         }
         Ok(())
     }
@@ -203,7 +204,10 @@ mod tests {
         let boot = || Flash::boot(folder.path(), &keys, 0);
         let stop = Stop { stopped: u64::MAX, disarmed: 9, region: 3 };
         let saved = Saved { boot: 1, key_list: vec![2; KeyList::LEN], stop };
-        boot().unwrap().keep(&saved).await.unwrap();
+        let (sender, changes) = watch::channel(saved.clone());
+        sender.send_modify(|_| {});
+        drop(sender);
+        boot().unwrap().keep(changes).await.unwrap();
         assert!(boot().unwrap().saved == Saved { boot: 2, ..saved });
         let path = boot().unwrap().path;
         fs::write(path, "").unwrap();

@@ -15,6 +15,8 @@ const UNEVEN_MS: u64 = 60_000;
 const FRESH_MS: u64 = WINDOW_MS + 50;
 /// An appliance that [only caps](Ratings::only_caps) is steered through two of its usual gaps, within these bounds.
 const CAPPED_GAP_MS: [u64; 2] = [10_000, 75_000];
+/// A device that has lost its readings goes on greeting for so long, until its relays have heard its last claim.
+const LAST_WORD_MS: u64 = 6000;
 /// An order that changes by more outdates a value that is seldom renewed.
 const MOVE_W: f64 = 200.0;
 /// From here a reading's charge is 15 fifteenths, which gateways take for full.
@@ -29,6 +31,8 @@ pub struct Follower {
     previous: Option<DeviceTime>,
     /// Those of the last refresh, unless it had no valid ones. They are carried once a slot has passed.
     values: Option<Values>,
+    /// A power since `last` that gave no reading, as an inverter's that has tripped.
+    unread: Option<Unread>,
     rhythm: Rhythm,
     /// Whether its last reading was too old for a vote.
     abstains: bool,
@@ -37,6 +41,13 @@ pub struct Follower {
     baseline: Baseline,
     /// When the watts that it is to give last moved, and whereto.
     moved: Option<(DeviceTime, f64)>,
+}
+
+struct Unread {
+    power_w: f64,
+    at: DeviceTime,
+    /// When the first of them came.
+    since: DeviceTime,
 }
 
 impl Follower {
@@ -48,6 +59,7 @@ impl Follower {
             last: None,
             previous: None,
             values: None,
+            unread: None,
             rhythm: Rhythm::default(),
             abstains: true,
             long_gap: None,
@@ -59,14 +71,20 @@ impl Follower {
     pub fn on_refresh(&mut self, refresh: Refresh) {
         self.values = refresh.sample.values();
         if self.only_caps() && self.last.as_ref().is_some_and(|it| it.spell != refresh.spell) {
-            self.baseline.watts = None;
+            self.baseline.forget();
         }
         if self.values.is_none() {
+            let (at, power_w) = (refresh.at, refresh.sample.power_w);
+            if refresh.sample.has_power() {
+                self.unread =
+                    Some(Unread { power_w, at, since: self.unread.as_ref().map_or(at, |it| it.since) });
+            }
             return;
         }
+        self.unread = None;
         let gap_ms = self.last.as_ref().map_or(0, |last| ms_between(last.at, refresh.at));
         if gap_ms > self.longest_gap_ms() {
-            self.baseline.watts = None;
+            self.baseline.forget();
         }
         self.baseline.on_refresh(&refresh);
         if gap_ms > Meter::Slow.gap_ms() {
@@ -90,10 +108,18 @@ impl Follower {
         }
     }
 
-    /// Whether it can be steered, though the cluster has no new reading to show that.
+    /// Whether the cluster has no new reading to show that it can be steered, or that its power has changed.
     pub fn needs_vouching(&self, now: DeviceTime) -> bool {
-        self.last.as_ref().is_some_and(|it| ms_between(it.at, now) > LONGEST_GAP_MS)
-            && self.ratings(now).is_ok()
+        let is_unread = self.last.as_ref().is_some_and(|it| ms_between(it.at, now) > LONGEST_GAP_MS);
+        let has_news = self.unread.as_ref().is_some_and(|it| ms_between(it.since, now) < LAST_WORD_MS);
+        has_news || is_unread && self.ratings(now).is_ok()
+    }
+
+    /// Whether its last power is too old for a claim. The cluster must then count it as any device that has gone silent.
+    pub fn is_silent(&self, now: DeviceTime) -> bool {
+        let measured = self.unread.as_ref().map(|it| it.at).or(self.last.as_ref().map(|it| it.at));
+        let stands_ms = self.longest_gap_ms().max(self.rhythm.overdue_ms());
+        measured.is_some_and(|at| ms_between(at, now) > stands_ms + LAST_WORD_MS)
     }
 
     /// Each refresh gives one new reading at most, and carried ones until the next is overdue.
@@ -188,6 +214,12 @@ impl Follower {
     }
 
     pub fn claim(&self, now: DeviceTime) -> Claim {
+        let unread_w =
+            self.unread.as_ref().filter(|_| self.takes_setpoints(now).is_err()).map(|it| it.power_w);
+        self.claim_from(now, unread_w.or(self.baseline.unbound_w).or(self.baseline.watts))
+    }
+
+    fn claim_from(&self, now: DeviceTime, baseline_w: Option<f64>) -> Claim {
         // Nothing says how much of the delay is dead time, so all of it may be.
         let mut claim = Claim {
             delay_ms: self.delay_ms,
@@ -195,9 +227,10 @@ impl Follower {
             meter: self.meter(now),
             ..Claim::default()
         };
+        let baseline_w = baseline_w.or(self.last.as_ref().map(|it| it.sample.power_w)).unwrap_or(0.0);
+        claim.baseline_w = baseline_w.round() as i32;
         let Some(Refresh { sample, .. }) = &self.last else { return claim };
-        let baseline_w = self.baseline.watts.unwrap_or(sample.power_w);
-        (claim.class, claim.baseline_w) = (sample.class, baseline_w.round() as i32);
+        claim.class = sample.class;
         let Ok(ratings) = self.ratings(now) else { return claim };
         let mut watts = [baseline_w + ratings.feed_w, ratings.draw_w - baseline_w];
         let mut energy = [f64::from(Claim::UNLIMITED_WH); 2];
@@ -205,6 +238,7 @@ impl Follower {
             (Class::Solar, _) => watts[0] = 0.0,
             // It may have no car, or a full one.
             (Class::Charger, _) if baseline_w.abs() <= ratings.room_w() => watts = [0.0; 2],
+            _ if ratings.only_caps => watts[1] = 0.0,
             (_, Some(left)) => {
                 watts = [0, 1].map(|way| if left[way] > 0.0 { watts[way] } else { 0.0 });
                 energy = left.map(|percent| percent / 100.0 * ratings.capacity_wh.unwrap_or(0.0));
@@ -220,7 +254,7 @@ impl Follower {
     /// The watts for an order in thousandths of the headroom. `None` leaves the appliance to its own schedule.
     /// One that is unproven has no headroom, and is tried with its baseline.
     pub fn steer(&mut self, now: DeviceTime, activation: i16) -> Option<f64> {
-        let claim = self.claim(now);
+        let claim = self.claim_from(now, self.baseline.watts);
         let headroom_w = if activation > 0 { claim.up_w } else { claim.down_w };
         let asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
         let is_due = |it: &Ratings| asked_w != 0.0 || it.is_unproven && activation != 0;
@@ -250,6 +284,7 @@ mod tests {
         let sample = Sample {
             class: Class::Battery,
             power_w,
+            is_measured: true,
             frequency_hz: Some(50.0),
             charge_percent: Some(percent),
             has_fault: false,
@@ -394,6 +429,43 @@ mod tests {
             let taken = [102_000, 103_000].map(|ms| follower.take_reading(at(ms)).is_some());
             assert_eq!(taken, [true, is_carried]);
         }
+    }
+
+    #[test]
+    fn a_claim_follows_a_power_that_gives_no_reading_and_ends_without_any() {
+        let (mut follower, mut tripped) = (settled(), refresh(5000, 0.0, 60.0, Some(0)));
+        tripped.sample.frequency_hz = Some(0.0);
+        follower.on_refresh(tripped);
+        let claim = follower.claim(at(7000));
+        assert_eq!((claim.baseline_w, claim.up_w, follower.needs_vouching(at(7000))), (0, 0, true));
+        assert_eq!([13_000, 14_000].map(|ms| follower.is_silent(at(ms))), [false, true]);
+        follower.on_refresh(refresh(20_000, 500.0, 60.0, Some(0)));
+        assert_eq!((follower.claim(at(20_000)).baseline_w, follower.is_silent(at(20_000))), (500, false));
+    }
+
+    #[test]
+    fn solar_power_is_not_capped_as_it_starts_and_claims_no_more_than_it_has_under_a_cap() {
+        let (mut follower, mut second) = (Follower::new(1000, [10, 100]), 0);
+        let mut shine = |powers_w: &[f64], activation| {
+            let mut setpoint_w = None;
+            for power_w in powers_w {
+                second += 1;
+                let mut next = refresh(second * 1000, *power_w, 0.0, setpoint_w.is_none().then_some(0));
+                (next.sample.class, next.sample.ratings) =
+                    (Class::Solar, Ok(Ratings::new(0.0, 4000.0, None)));
+                next.released = next.released.filter(|_| second < 12);
+                follower.on_refresh(next);
+                setpoint_w = follower.steer(at(second * 1000), activation);
+            }
+            let claim = follower.claim(at(second * 1000));
+            (setpoint_w, claim.baseline_w, claim.down_w)
+        };
+        assert_eq!(shine(&[0.0, 0.0, 0.0, 0.0, -1000.0, -2000.0, -3000.0], -100), (None, -3000, 0));
+        assert_eq!(shine(&[-4000.0; 4], -100), (Some(-3600.0), -4000, 4000));
+        assert_eq!(shine(&[-1000.0; 3], -100), (Some(-3600.0), -1000, 1000));
+        assert_eq!(shine(&[-3600.0], -100), (Some(-3600.0), -4000, 4000));
+        shine(&[-1000.0; 4], -100);
+        assert_eq!(shine(&[-1000.0; 2], -800), (Some(-200.0), -1000, 1000));
     }
 
     #[test]

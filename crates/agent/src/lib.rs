@@ -12,6 +12,7 @@ mod driver;
 mod flash;
 mod follower;
 mod mqtt;
+mod names;
 mod ocpp;
 mod port;
 mod rhythm;

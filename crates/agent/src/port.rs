@@ -16,14 +16,12 @@ pub const LONGEST_GAP_MS: u64 = 2500;
 pub struct Cadence {
     /// A setpoint is written again this often, which restarts the appliance's timer.
     pub renew_ms: u64,
-    /// No two setpoints are closer together.
-    pub apart_ms: u64,
     /// A smaller change waits for the next renewal.
     pub least_change_w: f64,
 }
 
 impl Cadence {
-    pub const BRISK: Self = Self { renew_ms: 1000, apart_ms: 0, least_change_w: 50.0 };
+    pub const BRISK: Self = Self { renew_ms: 1000, least_change_w: 50.0 };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,10 +49,10 @@ pub enum Write {
     Release,
 }
 
-/// The write that follows `last` unless the wish changes, and when it is due. No setpoint is due before `sets_from`.
+/// The write that follows `last` unless the wish changes, and when it is due.
 fn next_write(
     now: DeviceTime,
-    (cadence, sets_from): (Cadence, DeviceTime),
+    cadence: Cadence,
     last: Option<(DeviceTime, Write)>,
     wanted: Option<Setpoint>,
 ) -> Option<(DeviceTime, Write)> {
@@ -64,7 +62,7 @@ fn next_write(
         Some((at, Write::Set(old))) if (old.watts - new.watts).abs() < cadence.least_change_w => {
             at.plus_ms(cadence.renew_ms)
         }
-        _ => now.max(sets_from),
+        _ => now,
     };
     if due < new.until { Some((due, Write::Set(new))) } else { release(new.until) }
 }
@@ -85,7 +83,6 @@ pub struct Port {
     /// Until then the appliance may hold a setpoint in spite of a release, which is therefore repeated.
     doubt_until: DeviceTime,
     cadence: Cadence,
-    sets_from: DeviceTime,
     spell: u64,
 }
 
@@ -98,7 +95,6 @@ pub fn pair(cadence: Cadence) -> (Plug, Port) {
         released: None,
         doubt_until: DeviceTime(0),
         cadence,
-        sets_from: DeviceTime(0),
         spell: 0,
     };
     (Plug { refreshes: up.1, setpoint: down.0 }, port)
@@ -126,7 +122,7 @@ impl Port {
             let wanted = self.setpoint.borrow_and_update().filter(|_| !is_closed);
             let doubted = self.last.filter(|&(at, _)| at < self.doubt_until && !is_closed);
             let repeat = doubted.map(|(at, write)| (at.plus_ms(self.cadence.renew_ms), write));
-            let wait = match next_write(now, (self.cadence, self.sets_from), self.last, wanted).or(repeat) {
+            let wait = match next_write(now, self.cadence, self.last, wanted).or(repeat) {
                 Some((at, write)) if at <= now => return Some(write),
                 Some((at, _)) => Duration::from_micros(at.0 - now.0),
                 None if is_closed => return None,
@@ -136,12 +132,24 @@ impl Port {
         }
     }
 
+    /// For a write that takes many requests: whether this setpoint still holds, or one like it has renewed it.
+    pub fn holds(&self, taken: Setpoint) -> impl Fn() -> bool + use<> {
+        let (newest, least_change_w) = (self.setpoint.clone(), self.cadence.least_change_w);
+        move || {
+            let like = newest.borrow().filter(|it| (it.watts - taken.watts).abs() < least_change_w);
+            now() < like.unwrap_or(taken).until
+        }
+    }
+
     pub fn on_written(&mut self, began: DeviceTime, write: Write) {
         self.last = Some((began, write));
-        if write != Write::Release {
-            self.sets_from = began.plus_ms(self.cadence.apart_ms);
-        }
-        self.released = (write == Write::Release).then(|| self.released.unwrap_or_else(now));
+        self.set_held(false);
+    }
+
+    /// For a link that confirms a release only later: whether the appliance may still hold a setpoint.
+    pub fn set_held(&mut self, is_held: bool) {
+        let is_released = !is_held && matches!(self.last, Some((_, Write::Release)));
+        self.released = is_released.then(|| self.released.unwrap_or_else(now));
     }
 
     /// For a link on which nothing confirms a release: the appliance's timer may run for so long.
@@ -181,7 +189,7 @@ impl Port {
 mod tests {
     use super::*;
 
-    const BRISK: (Cadence, DeviceTime) = (Cadence::BRISK, DeviceTime(0));
+    const BRISK: Cadence = Cadence::BRISK;
 
     fn at(ms: u64) -> DeviceTime {
         DeviceTime(ms * 1000)
@@ -200,18 +208,6 @@ mod tests {
             Some((at(10), Write::Set(set(1050.0))))
         );
         assert_eq!(next_write(at(10), BRISK, Some((at(0), Write::Release)), None), None);
-    }
-
-    #[test]
-    fn a_change_waits_for_its_turn_and_the_end_of_a_hold_does_not() {
-        let (turn, set) = ((Cadence::BRISK, at(5000)), |ms| Setpoint { watts: ms as f64, until: at(ms) });
-        let last = Some((at(0), Write::Set(set(2000))));
-        assert_eq!(next_write(at(1000), turn, last, Some(set(3000))), Some((at(3000), Write::Release)));
-        assert_eq!(
-            next_write(at(4000), turn, last, Some(set(6000))),
-            Some((at(5000), Write::Set(set(6000))))
-        );
-        assert_eq!(next_write(at(1000), turn, Some((at(0), Write::Release)), Some(set(3000))), None);
     }
 
     #[test]

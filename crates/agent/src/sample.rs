@@ -9,6 +9,8 @@ pub struct Sample {
     pub class: Class,
     /// Positive when drawn from the grid.
     pub power_w: f64,
+    /// False if the power only follows from the appliance's state. It then gives a baseline, and no reading.
+    pub is_measured: bool,
     /// `None` if the appliance measures none.
     pub frequency_hz: Option<f64>,
     pub charge_percent: Option<f64>,
@@ -73,7 +75,13 @@ impl Sample {
             state: State::new(self.class, false, (percent * 0.15).round() as u8).with_mode(mode),
             is_carried: false,
         };
-        (values.is_valid() && self.power_w.is_finite() && (0.0..=100.0).contains(&percent)).then_some(values)
+        let is_whole = self.is_measured && self.has_power() && (0.0..=100.0).contains(&percent);
+        (is_whole && values.is_valid()).then_some(values)
+    }
+
+    /// Whether the power stands, whatever the other values are.
+    pub fn has_power(&self) -> bool {
+        self.power_w.abs() <= Values::MAX_POWER_W.into()
     }
 }
 

@@ -21,6 +21,8 @@ pub enum Unread {
     NoJson,
     #[error("that is not a plain number")]
     NoNumber,
+    #[error("that is over twice both `max_draw_w` and `max_feed_w`")]
+    Beyond,
 }
 
 impl Input {

@@ -18,6 +18,7 @@ use tracing::warn;
 
 use self::input::{Input, Unread};
 use crate::config::{Address, Within};
+use crate::names::look_up;
 use crate::port::{Port, Write};
 use crate::sample::{Ratings, Sample};
 use crate::{ms_between, now};
@@ -100,6 +101,12 @@ impl Config {
         [Some(&self.power), self.frequency.as_ref(), self.charge.as_ref()]
     }
 
+    /// Otherwise the figure is a fault of the meter, or its `scale` is wrong.
+    fn may_draw(&self, power_w: f64) -> bool {
+        let rating_w = self.setpoint.as_ref().map_or(0, |it| it.max_draw_w.max(it.max_feed_w));
+        rating_w == 0 || power_w.abs() <= 2.0 * f64::from(rating_w)
+    }
+
     fn output(&self) -> Result<&Output, &'static str> {
         let output = self.setpoint.as_ref().ok_or("the config gives it no `setpoint`")?;
         output.timer_s.map(|_| output).ok_or("without `timer_s`, a setpoint might outlast the agent")
@@ -153,7 +160,9 @@ impl Gathered {
     fn on_message(&mut self, now: DeviceTime, config: &Config, message: &Publish) -> Option<Sample> {
         for (place, input) in config.inputs().into_iter().enumerate() {
             let input = input.filter(|it| it.topic == message.topic && !message.retain);
-            let read = input.map(|it| it.read(&message.payload));
+            let checked =
+                |value| (place > 0 || config.may_draw(value)).then_some(value).ok_or(Unread::Beyond);
+            let read = input.map(|it| it.read(&message.payload).and_then(checked));
             self.values[place] = match read {
                 Some(Ok(value)) => Some((now, value)),
                 None | Some(Err(Unread::Absent)) => {
@@ -176,7 +185,15 @@ impl Gathered {
             Ratings::new(it.max_draw_w.into(), it.max_feed_w.into(), config.capacity_wh.map(f64::from))
         });
         let charge_percent = charge.map(|(_, percent)| percent);
-        Some(Sample { class: config.class, power_w, frequency_hz, charge_percent, has_fault: false, ratings })
+        Some(Sample {
+            class: config.class,
+            power_w,
+            is_measured: true,
+            frequency_hz,
+            charge_percent,
+            has_fault: false,
+            ratings,
+        })
     }
 
     /// `None` once the client has disconnected. Cancelling it may cut a packet short.
@@ -206,8 +223,13 @@ pub async fn serve(config: &Config, id: DeviceId, gathered: &mut Gathered, port:
     let output = config.output().ok();
     let (client, mut events) = config.client(format!("nordlicht-{id}"), output)?;
     // No write may queue while it connects, and the first release must find the appliance there.
+    let first = async {
+        // The client's own look-up would share the threads that save, and hang there if the name server is silent.
+        look_up(&config.broker).await.with_context(|| format!("broker {}", config.broker))?;
+        gathered.next(config, &mut events).await
+    };
     tokio::select! {
-        first = gathered.next(config, &mut events) => drop(first?),
+        first = first => drop(first?),
         () = port.closed() => return Ok(()),
     }
     let (timer_s, mut is_ending) = (output.and_then(|it| it.timer_s).map_or(0, |it| it.0), false);
@@ -267,6 +289,7 @@ mod tests {
         let config = serde_json::json!({
             "broker": "localhost:1883", "class": "charger",
             "power": {"topic": "p", "field": "ac.0.kw", "scale": 1000}, "frequency": {"topic": "f"},
+            "setpoint": {"topic": "s", "payload": "", "release": "", "max_draw_w": 4000, "max_feed_w": 0},
         });
         let (config, mut gathered) = (serde_json::from_value(config).unwrap(), Gathered::default());
         let mut hear = |ms: u64, topic: &str, payload: &str, retain| {
@@ -282,5 +305,6 @@ mod tests {
         assert_eq!(hear(3, "p", power, false), None, "the frequency is used up");
         assert_eq!(hear(2000, "f", "50.02", false), None, "the power is old");
         assert_eq!(hear(2001, "p", "unavailable", false), None);
+        assert_eq!(hear(2002, "p", &power.replace("1.5", "65.535"), false), None, "it can't draw that");
     }
 }

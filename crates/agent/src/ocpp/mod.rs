@@ -1,17 +1,22 @@
 //! A charger that speaks OCPP 1.6J. It calls the agent, which is its central system. `docs/integrate/ocpp.md` is the manual.
 
+mod allowance;
 mod answers;
+mod connector;
 mod door;
 mod frame;
+mod limiter;
 mod login;
 mod meter;
 mod session;
+mod settings;
 
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
+use nordlicht_device::DeviceTime;
 use serde::Deserialize;
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -20,7 +25,8 @@ use tracing::info;
 
 pub use self::door::Door;
 use self::door::Socket;
-use self::session::{News, Session, Time};
+use self::session::News;
+pub use self::session::Session;
 use crate::config::Within;
 use crate::port::{Cadence, Port};
 use crate::{ms_between, now};
@@ -34,7 +40,7 @@ const PING_MS: u64 = 3000;
 /// and after so long it has gone. One that takes no bytes for as long has too.
 const GONE_MS: u64 = 10_000;
 /// An agent that ends waits this long for a charger to confirm the release.
-const LAST_WAIT_MS: u64 = 2000;
+const LAST_WAIT_MS: u64 = 5000;
 /// That of OCPP's security paper. Nothing slows guessing down.
 const SHORTEST_PASSWORD: usize = 16;
 
@@ -51,8 +57,7 @@ pub struct Config {
     meter_s: Within<1, 60, 2>,
     #[serde(default)]
     profile_s: Within<10, 300, 30>,
-    #[serde(default)]
-    stack_level: Within<0, 1000, 1>,
+    stack_level: Option<Within<0, 1000>>,
     /// Without it, anybody may charge.
     id_tags: Option<Vec<String>>,
     #[serde(skip)]
@@ -102,9 +107,9 @@ impl Config {
         self.id == other.id
     }
 
-    /// A profile is renewed halfway through its life. Cars take seconds to follow one, and chargers may keep each in flash.
+    /// A profile is renewed halfway through its life.
     pub fn cadence(&self) -> Cadence {
-        Cadence { renew_ms: 500 * u64::from(self.profile_s.0), apart_ms: 5000, least_change_w: 200.0 }
+        Cadence { renew_ms: 500 * u64::from(self.profile_s.0), least_change_w: 200.0 }
     }
 
     pub fn probe(&self) -> String {
@@ -115,12 +120,19 @@ impl Config {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Time {
+    steady: DeviceTime,
+    /// Since 1970.
+    wall_ms: i64,
+}
+
 fn time() -> Time {
     Time { steady: now(), wall_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 }
 }
 
 /// Serves the charger's connections, until one fails or the device has gone.
-pub async fn serve(config: &Config, port: &mut Port) -> Result<()> {
+pub async fn serve(config: &Config, session: &mut Session<'_>, port: &mut Port) -> Result<()> {
     let mut socket = tokio::select! {
         socket = config.line.take() => socket,
         () = port.closed() => return Ok(()),
@@ -129,15 +141,16 @@ pub async fn serve(config: &Config, port: &mut Port) -> Result<()> {
         info!("charger {} has connected", config.id);
         // A charger that calls again has given the old connection up, though that may still look open.
         socket = tokio::select! {
-            outcome = converse(config, socket, port) => return outcome.with_context(|| format!("charger {}", config.id)),
+            outcome = converse(session, socket, port) => return outcome.with_context(|| format!("charger {}", config.id)),
             socket = config.line.take() => socket,
         };
         port.on_failure();
     }
 }
 
-async fn converse(config: &Config, mut socket: Socket, port: &mut Port) -> Result<()> {
-    let (mut session, mut pulses) = (Session::new(config, now()), interval(PULSE));
+async fn converse(session: &mut Session<'_>, mut socket: Socket, port: &mut Port) -> Result<()> {
+    session.on_connected(now());
+    let mut pulses = interval(PULSE);
     pulses.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (mut heard, mut pinged, mut ending) = (now(), now(), None);
     loop {
@@ -145,7 +158,7 @@ async fn converse(config: &Config, mut socket: Socket, port: &mut Port) -> Resul
         tokio::select! {
             write = port.due(), if ending.is_none() => match write {
                 Some(write) => {
-                    session.on_write(write);
+                    session.on_write(now(), write);
                     port.on_written(now(), write);
                 }
                 None => ending = Some(now()),
@@ -165,18 +178,21 @@ async fn converse(config: &Config, mut socket: Socket, port: &mut Port) -> Resul
                 }
             }
         }
-        match session.news.take() {
-            Some(News::Measured(sample)) => port.report(sample),
-            Some(News::Outdated) => port.on_outdated(),
-            Some(News::Restarted) => port.on_failure(),
-            None => {}
+        let call = session.next_call(time());
+        port.set_held(session.is_limited());
+        for news in session.news.drain(..) {
+            match news {
+                News::Sample(sample) => port.report(sample),
+                News::Outdated => port.on_outdated(),
+                News::Restarted => port.on_failure(),
+            }
         }
-        for message in reply.into_iter().chain(session.next_call(time()).map(Message::text)) {
+        for message in reply.into_iter().chain(call.map(Message::text)) {
             timeout(Duration::from_millis(GONE_MS), socket.send(message))
                 .await
                 .context("it takes no messages")??;
         }
-        if ending.is_some_and(|at| session.is_released() || ms_between(at, now()) >= LAST_WAIT_MS) {
+        if ending.is_some_and(|at| !session.may_hold() || ms_between(at, now()) >= LAST_WAIT_MS) {
             return Ok(());
         }
     }

@@ -1,61 +1,43 @@
-//! One connection to a charger: what the agent asks of it, and what it has shown. It owns no socket or clock.
+//! The agent's talk with one charger: which call comes next, and what the charger has shown. It owns no socket or clock.
 //!
-//! **Invariant:** every profile ends by itself within `profile_s`, and none is under the minimum current. The charger
-//! ends it by its own clock, so it is steered only while the dates of its values show that this is right.
-
-use std::collections::VecDeque;
+//! A charger ends a profile by its own clock, so it is steered only while the dates of its values show that this is right.
 
 use nordlicht_device::DeviceTime;
 use nordlicht_wire::Class;
-use ocpp_rs::v16::call::{self, Action, Call};
-use ocpp_rs::v16::data_types::{ChargingProfile, ChargingSchedule, ChargingSchedulePeriod};
-use ocpp_rs::v16::enums::{
-    ChargePointStatus, ChargingProfileKindType, ChargingProfilePurposeType, ChargingRateUnitType,
-    MessageTrigger,
-};
-use ocpp_rs::v16::parse::Message;
+use serde_json::{Value, json};
 use tracing::warn;
 
-use super::answers::{HEARTBEAT_S, answer, date, refusal};
-use super::meter::Measured;
-use super::{Config, frame, meter};
+use super::answers::{HEARTBEAT_S, answer, is_own, new_transaction};
+use super::connector::{Connector, Flow};
+use super::frame::{self, Frame};
+use super::limiter::{Limiter, RETRY_MS, Step};
+use super::meter::{IDLE_W, Measured, Meter};
+use super::settings::Settings;
+use super::{Config, Time};
 use crate::ms_between;
 use crate::port::Write;
 use crate::sample::{Ratings, Sample};
 
-/// Each profile replaces the one before. The number spells "NL".
-const PROFILE_ID: i32 = 0x4E4C;
 /// A charger that has just connected may first have to announce itself.
 const BOOT_MS: u64 = 1000;
 const ANSWER_MS: u64 = 10_000;
-/// A value is new if its date is this near to the agent's clock. Many dates are in whole seconds.
-const DATED_MS: i64 = 2000;
+/// OCPP advises against two open calls, but the end of a limit waits no longer than this for another's answer.
+const OVERTAKE_MS: u64 = 1000;
 /// A value is asked for once it is so late.
 const LATE_MS: u64 = 300;
-/// A release that has failed is sent again after this.
-const CLEAR_AGAIN_MS: u64 = 2000;
-/// A charger that has refused a profile or a request for values is asked again after this,
-const RETRY_MS: u64 = 60_000;
-/// and one that has ignored a limit after this.
-const DISTRUST_MS: u64 = 600_000;
-/// A car must follow a limit within 5 s. It ignores one if it stays this far over it for this long.
-const IGNORED: (f64, u64) = (1.5, 20_000);
+/// A charger whose dates are off is told the time this often.
+const SET_CLOCK_MS: u64 = 10_000;
 /// From one phase at a poor power factor to three at a high voltage.
 const WATTS_PER_AMP: std::ops::RangeInclusive<f64> = 80.0..=800.0;
+/// Two phases draw more for each ampere.
+const ONE_PHASE_WATTS_PER_AMP: f64 = 300.0;
+/// Two measurements that differ by less than this share show a steady car.
+const STEADY: f64 = 0.03;
 /// What home chargers usually give. The room for a meter's error goes by it.
 const USUAL_A: f64 = 16.0;
-/// A trial profile would begin so far ahead, and is cleared at once.
-const TRIAL_AHEAD_MS: i64 = 3_600_000;
-
-#[derive(Clone, Copy)]
-pub struct Time {
-    pub steady: DeviceTime,
-    /// Since 1970.
-    pub wall_ms: i64,
-}
 
 pub enum News {
-    Measured(Sample),
+    Sample(Sample),
     /// Its last value no longer stands.
     Outdated,
     /// Nor is it known what it holds.
@@ -64,313 +46,279 @@ pub enum News {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Ask {
-    /// Gives a configuration key this text, or these seconds.
-    Measurands(&'static str),
-    Seconds(&'static str, i32),
+    Setting,
+    Status,
+    Heartbeat,
     Values,
-    /// Whether it takes profiles. It offers nothing until it has.
-    Trial,
-    /// In amperes.
-    Limit(f32),
-    Clear,
+    Profile(Step),
 }
 
-const MEASURANDS: [&str; 2] = ["Power.Active.Import,Current.Import", "Power.Active.Import"];
+/// What the agent knows only for as long as the charger stays connected, and doesn't reboot.
+#[derive(Default)]
+struct Visit {
+    /// OCPP allows one open call. Its id is the number of calls so far.
+    open: Option<(Ask, DeviceTime)>,
+    /// The id of the last profile's call.
+    profile_call: u64,
+    calls_from: DeviceTime,
+    settings: Settings,
+    settings_from: DeviceTime,
+    has_asked_status: bool,
+    /// When it was last told the time, or asked to ask for it.
+    timed: DeviceTime,
+    is_clock_off: bool,
+    values_due: DeviceTime,
+    meter: Meter,
+    last: Option<Measured>,
+    watts_per_amp: Option<f64>,
+}
 
 pub struct Session<'a> {
     config: &'a Config,
-    pub news: Option<News>,
-    /// OCPP allows one open call. Its id is the number of calls so far.
-    open: Option<(Ask, DeviceTime)>,
+    pub news: Vec<News>,
     calls: u64,
-    calls_from: DeviceTime,
-    settings: VecDeque<Ask>,
-    /// A limit or a release that has yet to be sent, or to be confirmed.
-    wanted: Option<Ask>,
-    clear_failed: Option<DeviceTime>,
-    /// Until then a profile may be in force, also one of an earlier connection.
-    may_hold_until: DeviceTime,
-    /// The limit that it has accepted, and since when it has drawn more.
-    limit_a: Option<f64>,
-    over_since: Option<DeviceTime>,
-    /// Why it offers nothing, and when it gets another trial.
-    bar: Option<(&'static str, DeviceTime)>,
-    values_due: DeviceTime,
-    newest_ms: i64,
-    watts_per_amp: Option<f64>,
-    status: Option<ChargePointStatus>,
+    visit: Visit,
+    connector: Connector,
+    limiter: Limiter,
     /// The kinds of trouble that have been logged.
     logged: Vec<&'static str>,
 }
 
 impl<'a> Session<'a> {
-    pub fn new(config: &'a Config, now: DeviceTime) -> Self {
-        let settings = [
-            Ask::Measurands(MEASURANDS[0]),
-            Ask::Seconds("MeterValueSampleInterval", config.meter_s.0.into()),
-            Ask::Seconds("HeartbeatInterval", HEARTBEAT_S),
-        ];
-        Self {
-            config,
-            news: None,
-            open: None,
-            calls: 0,
-            calls_from: now.plus_ms(BOOT_MS),
-            settings: settings.into(),
-            wanted: Some(Ask::Clear),
-            clear_failed: None,
-            may_hold_until: now.plus_ms(Self::longest_hold_ms(config)),
-            limit_a: None,
-            over_since: None,
-            bar: Some(("it has yet to take a charging profile", now)),
-            values_due: now,
-            newest_ms: i64::MIN,
-            watts_per_amp: None,
-            status: None,
-            logged: Vec::new(),
-        }
+    pub fn new(config: &'a Config) -> Self {
+        let (news, calls, visit, connector, limiter, logged) = Default::default();
+        Self { config, news, calls, visit, connector, limiter, logged }
     }
 
-    fn longest_hold_ms(config: &Config) -> u64 {
-        1000 * u64::from(config.profile_s.0) + DATED_MS as u64
+    pub fn on_connected(&mut self, now: DeviceTime) {
+        self.visit = Visit { calls_from: now.plus_ms(BOOT_MS), timed: now, ..Visit::default() };
+        self.connector.flow = Flow::default();
+        self.limiter.on_connected(now);
     }
 
-    pub fn is_released(&self) -> bool {
-        self.wanted.is_none()
+    /// Whether the charger may hold a profile of the agent's.
+    pub fn may_hold(&self) -> bool {
+        self.limiter.may_hold()
     }
 
-    pub fn on_write(&mut self, write: Write) {
-        self.wanted = Some(match (write, self.watts_per_amp.filter(|_| self.bar.is_none())) {
+    /// Whether that may be in force now, as a trial's never is.
+    pub fn is_limited(&self) -> bool {
+        self.limiter.is_limited()
+    }
+
+    pub fn on_write(&mut self, now: DeviceTime, write: Write) {
+        let order_a = match (write, self.visit.watts_per_amp) {
             (Write::Set(setpoint), Some(watts_per_amp)) => {
                 // OCPP has steps of 0.1 A. Rounding up gives no more than was ordered.
                 let amps = (10.0 * setpoint.watts / watts_per_amp - 1e-6).ceil() / 10.0;
-                Ask::Limit(amps.max(self.config.min_current_a.0.into()) as f32)
+                Some(amps.max(self.config.min_current_a.0.into()))
             }
-            _ => Ask::Clear,
-        });
+            _ => None,
+        };
+        self.limiter.on_order(now, order_a);
     }
 
     /// Takes a frame, and returns its answer.
-    pub fn on_text(&mut self, time: Time, text: &str) -> Option<String> {
+    pub(super) fn on_text(&mut self, time: Time, text: &str) -> Option<String> {
         match frame::read(text) {
-            Ok(Message::Call(Call { unique_id, payload, .. })) => {
-                self.on_call(time, &payload);
-                return Some(answer(&unique_id, &payload, self.config.id_tags.as_deref(), time.wall_ms));
+            Some(Frame::Call { id, action, payload }) => {
+                self.on_call(time, &action, &payload);
+                return Some(answer(&id, &action, &payload, self.config.id_tags.as_deref(), time.wall_ms));
             }
-            Ok(Message::CallResult(it)) => {
-                self.on_result(time.steady, &it.unique_id, it.payload["status"].as_str())
+            Some(Frame::Answer { id, payload }) => {
+                if let Some((ask, _)) = self.visit.open.take_if(|_| id == self.calls.to_string()) {
+                    self.on_answer(time, ask, Some(&payload));
+                } else if self.visit.profile_call > 0 && id == self.visit.profile_call.to_string() {
+                    self.limiter.on_late_answer(time.steady);
+                }
             }
-            Ok(Message::CallError(it)) => self.on_result(time.steady, &it.unique_id, None),
-            Err(error) => {
-                let [why, start] = [&error, text].map(|it| String::from_iter(it.chars().take(120)));
-                self.warn_once("it has sent what is not OCPP 1.6", format_args!(": {why:?} in {start:?}"));
-                return refusal(text, &why);
+            None => {
+                let start = String::from_iter(text.chars().take(120));
+                self.warn_once("it has sent what is not OCPP 1.6", format_args!(": {start:?}"));
             }
         }
         None
     }
 
     /// The frame to send now. Call it after each event, and ten times a second.
-    pub fn next_call(&mut self, Time { steady: now, wall_ms }: Time) -> Option<String> {
-        if let Some((ask, _)) = self.open.take_if(|(_, sent)| ms_between(*sent, now) >= ANSWER_MS) {
-            self.on_outcome(now, ask, None);
+    pub(super) fn next_call(&mut self, time: Time) -> Option<String> {
+        let now = time.steady;
+        if let Some((ask, _)) = self.visit.open.take_if(|(_, sent)| ms_between(*sent, now) >= ANSWER_MS) {
+            self.on_answer(time, ask, None);
         }
-        if self.wanted == Some(Ask::Clear) && now >= self.may_hold_until {
-            (self.wanted, self.limit_a, self.clear_failed) = (None, None, None);
-        }
-        let ask = self.next_ask(now)?;
-        (self.open, self.calls) = (Some((ask, now)), self.calls + 1);
-        let configure = |key: &str, value| {
-            Action::ChangeConfiguration(call::ChangeConfiguration { key: key.into(), value })
+        self.take_measurement(time);
+        let (config, ask) = (self.config, self.next_ask(time)?);
+        (self.visit.open, self.calls) = (Some((ask, now)), self.calls + 1);
+        let trigger = |message: &str| {
+            ("TriggerMessage", json!({"requestedMessage": message, "connectorId": config.connector.0}))
         };
-        let action = match ask {
-            Ask::Measurands(list) => configure("MeterValuesSampledData", list.into()),
-            Ask::Seconds(key, seconds) => configure(key, seconds.to_string()),
-            Ask::Values => Action::TriggerMessage(call::TriggerMessage {
-                requested_message: MessageTrigger::MeterValues,
-                connector_id: Some(self.config.connector.0.into()),
-            }),
-            Ask::Trial => self.profile(now, wall_ms + TRIAL_AHEAD_MS, self.config.min_current_a.0.into()),
-            Ask::Limit(amps) => self.profile(now, wall_ms, amps),
-            Ask::Clear => Action::ClearChargingProfile(call::ClearChargingProfile {
-                id: Some(PROFILE_ID),
-                connector_id: None,
-                charging_profile_purpose: None,
-                stack_level: None,
-            }),
-        };
-        // The library's own function would widen 6.1 A to 6.099999904632568, which the schema forbids.
-        Some(serde_json::to_string(&Call::new(self.calls.to_string(), action)).expect("plain data encodes"))
-    }
-
-    fn next_ask(&mut self, now: DeviceTime) -> Option<Ask> {
-        let is_clear_due = self.wanted == Some(Ask::Clear)
-            && self.clear_failed.is_none_or(|at| ms_between(at, now) >= CLEAR_AGAIN_MS);
-        match self.open {
-            _ if now < self.calls_from => None,
-            // The end of a limit waits for no slow answer. The charger takes the two calls in order.
-            Some((Ask::Limit(_) | Ask::Values, _)) | None if is_clear_due => Some(Ask::Clear),
-            Some(_) => None,
-            None => (self.wanted.take_if(|it| *it != Ask::Clear))
-                .or_else(|| self.settings.pop_front())
-                .or(self.bar.filter(|(_, trial)| now >= *trial).map(|_| Ask::Trial))
-                .or((now >= self.values_due).then_some(Ask::Values)),
-        }
-    }
-
-    /// A default profile needs no transaction's number, and can't lift the limit of the charger's fuse. It is both
-    /// valid and scheduled for just its life, since some chargers go by the one and some by the other.
-    fn profile(&mut self, now: DeviceTime, from_ms: i64, amps: f32) -> Action {
-        let Config { connector, min_current_a, profile_s, stack_level, .. } = self.config;
-        assert!(amps >= min_current_a.0.into(), "a car may stop for good under its minimum current");
-        self.may_hold_until = now.plus_ms(Self::longest_hold_ms(self.config));
-        let [start_ms, end_ms] =
-            [from_ms - DATED_MS, from_ms + 1000 * i64::from(profile_s.0)].map(|ms| ms - ms % 1000);
-        let charging_schedule = ChargingSchedule {
-            duration: Some(((end_ms - start_ms) / 1000) as i32),
-            start_schedule: Some(date(start_ms)),
-            charging_rate_unit: ChargingRateUnitType::A,
-            charging_schedule_period: vec![ChargingSchedulePeriod {
-                start_period: 0,
-                limit: amps,
-                number_phases: None,
-            }],
-            min_charging_rate: None,
-        };
-        let cs_charging_profiles = ChargingProfile {
-            charging_profile_id: PROFILE_ID,
-            transaction_id: None,
-            stack_level: stack_level.0.into(),
-            charging_profile_purpose: ChargingProfilePurposeType::TxDefaultProfile,
-            charging_profile_kind: ChargingProfileKindType::Absolute,
-            recurrency_kind: None,
-            valid_from: Some(date(start_ms)),
-            valid_to: Some(date(end_ms)),
-            charging_schedule,
-        };
-        Action::SetChargingProfile(call::SetChargingProfile {
-            connector_id: connector.0.into(),
-            cs_charging_profiles,
-        })
-    }
-
-    fn on_result(&mut self, now: DeviceTime, id: &str, status: Option<&str>) {
-        if let Some((ask, _)) = self.open.take_if(|_| id == self.calls.to_string()) {
-            self.on_outcome(now, ask, status);
-        }
-    }
-
-    /// Without a `status`, the call has failed or timed out.
-    fn on_outcome(&mut self, now: DeviceTime, ask: Ask, status: Option<&str>) {
-        match (ask, status == Some("Accepted")) {
-            (Ask::Measurands(list), false) if list == MEASURANDS[0] => {
-                self.settings.push_front(Ask::Measurands(MEASURANDS[1]))
+        let (action, payload) = match ask {
+            Ask::Setting => self.visit.settings.call()?,
+            Ask::Status => trigger("StatusNotification"),
+            Ask::Values => trigger("MeterValues"),
+            Ask::Heartbeat => ("TriggerMessage", json!({"requestedMessage": "Heartbeat"})),
+            Ask::Profile(step) => {
+                self.limiter.on_sent(time, step);
+                if matches!(step, Step::Set(_)) {
+                    self.visit.profile_call = self.calls;
+                }
+                step.call(config, self.connector.transaction, self.stack_level().unwrap_or(0))
             }
-            (Ask::Measurands(_) | Ask::Seconds(..), _) => {}
-            (Ask::Values, true) => self.expect_values(now),
-            (Ask::Values, false) => self.values_due = now.plus_ms(RETRY_MS),
-            (Ask::Trial, true) => (self.bar, self.wanted) = (None, Some(Ask::Clear)),
-            (Ask::Limit(amps), true) => (self.limit_a, self.clear_failed) = (Some(amps.into()), None),
-            (Ask::Trial | Ask::Limit(_), false) => {
-                let why = if status.is_some() {
-                    "it refuses a charging profile"
-                } else {
-                    "it fails to answer a charging profile"
-                };
-                self.set_bar(why, now.plus_ms(RETRY_MS));
+        };
+        Some(json!([2, self.calls.to_string(), action, payload]).to_string())
+    }
+
+    fn stack_level(&self) -> Option<u16> {
+        self.config.stack_level.map(|it| it.0).or(self.visit.settings.stack_level)
+    }
+
+    fn next_ask(&mut self, time: Time) -> Option<Ask> {
+        let may_limit = self.connector.transaction.is_some_and(is_own) && self.stack_level().is_some();
+        let (now, step, visit) = (time.steady, self.limiter.step(time, may_limit), &self.visit);
+        // A charger may skip its heartbeats while it sends anything else.
+        let untimed_ms =
+            if visit.is_clock_off { SET_CLOCK_MS } else { 1000 * u64::from(HEARTBEAT_S) + LATE_MS };
+        match visit.open {
+            _ if now < visit.calls_from => None,
+            Some((Ask::Profile(Step::Clear { .. }), _)) => None,
+            Some((_, sent)) if ms_between(sent, now) < OVERTAKE_MS || !self.limiter.must_clear(now) => None,
+            _ => (step.map(Ask::Profile))
+                .or(visit.settings.call().filter(|_| now >= visit.settings_from).map(|_| Ask::Setting))
+                .or((!visit.has_asked_status).then_some(Ask::Status))
+                .or((ms_between(visit.timed, now) >= untimed_ms).then_some(Ask::Heartbeat))
+                .or((now >= visit.values_due).then_some(Ask::Values)),
+        }
+    }
+
+    /// `None` if the call has timed out.
+    fn on_answer(&mut self, time: Time, ask: Ask, answer: Option<&Value>) {
+        let (now, visit) = (time.steady, &mut self.visit);
+        match (ask, answer) {
+            // An error in place of the configuration says nothing of what a change would replace.
+            (Ask::Setting, Some(answer)) if answer.is_object() || visit.settings.stack_level.is_some() => {
+                visit.settings.on_answer(answer, self.config.meter_s.0)
             }
-            // It may also say that it has no such profile.
-            (Ask::Clear, _) if status.is_some() => {
-                (self.limit_a, self.over_since, self.clear_failed) = (None, None, None);
-                self.wanted.take_if(|it| *it == Ask::Clear);
+            (Ask::Setting, _) => visit.settings_from = now.plus_ms(ANSWER_MS),
+            (Ask::Status, _) => visit.has_asked_status = true,
+            (Ask::Heartbeat, _) => visit.timed = now,
+            (Ask::Values, Some(answer)) if answer["status"] == "Accepted" => self.expect_values(now),
+            (Ask::Values, _) => visit.values_due = now.plus_ms(RETRY_MS),
+            (Ask::Profile(step), _) => {
+                let has_offered = self.limiter.bar().is_none();
+                self.limiter.on_answer(time, self.config, step, answer);
+                // Its offer ends at once, and not with its next value.
+                self.news.extend((has_offered && self.limiter.bar().is_some()).then_some(News::Outdated));
             }
-            (Ask::Clear, _) => self.clear_failed = Some(now),
         }
     }
 
     fn expect_values(&mut self, now: DeviceTime) {
-        self.values_due = self.values_due.max(now.plus_ms(1000 * u64::from(self.config.meter_s.0) + LATE_MS));
+        let due = now.plus_ms(1000 * u64::from(self.config.meter_s.0) + LATE_MS);
+        self.visit.values_due = self.visit.values_due.max(due);
     }
 
-    /// Its offer ends at once, and not with its next value.
-    fn set_bar(&mut self, why: &'static str, trial: DeviceTime) {
-        if self.bar.replace((why, trial)).is_none() {
-            (self.news, self.wanted, self.limit_a) = (Some(News::Outdated), Some(Ask::Clear), None);
-        }
-    }
-
-    fn on_call(&mut self, time: Time, call: &Action) {
-        let connector = u32::from(self.config.connector.0);
-        match call {
-            Action::BootNotification(_) => {
-                let (calls, logged) = (self.calls, std::mem::take(&mut self.logged));
-                *self = Self {
-                    calls,
-                    logged,
-                    news: Some(News::Restarted),
-                    ..Self::new(self.config, time.steady)
-                };
+    fn on_call(&mut self, time: Time, action: &str, payload: &Value) {
+        let (now, before, transaction) = (time.steady, self.connector, payload["transactionId"].as_i64());
+        match (action, payload["connectorId"] == self.config.connector.0) {
+            ("BootNotification", _) => {
+                self.on_connected(now);
+                self.limiter.start_over(now);
+                self.news.push(News::Restarted);
             }
-            // A car that comes, goes or pauses has another baseline, and may use other phases.
-            Action::StatusNotification(it)
-                if it.connector_id == connector && self.status.as_ref() != Some(&it.status) =>
-            {
-                (self.status, self.news, self.watts_per_amp) =
-                    (Some(it.status.clone()), Some(News::Outdated), None);
+            ("Heartbeat", _) => (self.visit.timed, self.visit.is_clock_off) = (now, false),
+            ("StatusNotification", true) => {
+                self.connector.on_status(payload["status"].as_str().unwrap_or_default())
             }
-            Action::MeterValues(it) if it.connector_id == connector => match meter::newest(&it.meter_value) {
-                Some(measured) => self.on_measured(time, measured),
-                None => {
-                    self.warn_once("its MeterValues have no Power.Active.Import in W or kW", format_args!(""))
+            ("StartTransaction", true) => self.connector.on_start(new_transaction(time.wall_ms)),
+            ("StopTransaction", _) => self.connector.on_stop(transaction),
+            ("MeterValues", true) => {
+                let heard = self.visit.meter.on_values(time.wall_ms, &payload["meterValue"]);
+                self.visit.is_clock_off = heard.off_ms.is_some();
+                if let Some(off_s) = heard.off_ms.map(|ms| ms as f64 / 1000.0) {
+                    let trouble = "its values are left out while their dates are off";
+                    self.warn_once(trouble, format_args!(", now by {off_s:+.1} s"));
+                } else if heard.has_power {
+                    transaction.into_iter().for_each(|it| self.connector.on_named(it));
+                } else if self.connector.flow == Flow::Charging {
+                    let trouble = "some of its MeterValues have no present Power.Active.Import at the outlet";
+                    self.warn_once(trouble, format_args!(""));
                 }
-            },
+            }
             _ => {}
         }
+        if self.connector.transaction != before.transaction {
+            self.limiter.start_over(now);
+        }
+        // A car that comes, goes or pauses has another baseline, and may use other phases.
+        if self.connector != before {
+            self.visit.watts_per_amp = None;
+            self.news.push(News::Outdated);
+            if self.connector.flow != Flow::Charging {
+                // Many chargers send no power meanwhile.
+                self.visit.meter = Meter::default();
+                self.news.push(News::Sample(Sample { is_measured: false, ..self.sample(0.0, None) }));
+            }
+        }
+        self.take_measurement(time);
     }
 
-    /// Chargers keep values while they are offline, and send them later. So only a value's own date shows that it is new.
-    fn on_measured(
-        &mut self,
-        Time { steady: now, wall_ms }: Time,
-        Measured { at_ms, power_w, current_a }: Measured,
-    ) {
-        if (wall_ms - at_ms).abs() > DATED_MS {
-            let off_s = (at_ms - wall_ms) as f64 / 1000.0;
-            return self.warn_once(
-                "its values are left out while their dates are off",
-                format_args!(", now by {off_s:+.1} s"),
-            );
-        }
-        if std::mem::replace(&mut self.newest_ms, at_ms) == at_ms {
-            return;
-        }
+    fn take_measurement(&mut self, Time { steady: now, wall_ms }: Time) {
+        let measured = match self.visit.meter.take(wall_ms) {
+            Some(Ok(measured)) => measured,
+            Some(Err(why)) => return self.warn_once(why, format_args!(", so it is left out")),
+            None => return,
+        };
         self.expect_values(now);
-        let least_a = f64::from(self.config.min_current_a.0);
-        if let Some(amps) = current_a.filter(|it| *it >= least_a / 2.0) {
-            self.watts_per_amp = Some(power_w / amps).filter(|it| WATTS_PER_AMP.contains(it));
+        let (Measured { power_w, current_a, .. }, last) = (measured, self.visit.last.replace(measured));
+        let is_repeat = last.is_some_and(|it| it.power_w == power_w);
+        let flow = self.connector.flow;
+        if power_w > IDLE_W && (flow == Flow::Empty || flow == Flow::Paused && is_repeat) {
+            return self.warn_once("its power does not fit its status", format_args!(", so it is left out"));
         }
-        let is_over = self.limit_a.zip(current_a).is_some_and(|(limit_a, amps)| amps > limit_a + IGNORED.0);
-        self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
-        if self.over_since.is_some_and(|since| ms_between(since, now) >= IGNORED.1) {
-            self.set_bar("it has accepted a limit, and not kept to it", now.plus_ms(DISTRUST_MS));
+        // A meter may give the mean power beside the current of the moment, so only a steady car shows their ratio.
+        let is_near = |old: f64, new: f64| (old - new).abs() <= STEADY * new;
+        let is_steady = last.is_some_and(|it| {
+            is_near(it.power_w, power_w)
+                && it.current_a.zip(current_a).is_some_and(|(old, new)| is_near(old, new))
+        });
+        if self.visit.watts_per_amp.is_none() || is_steady && !self.is_limited() {
+            let amps = current_a.filter(|it| *it >= f64::from(self.config.min_current_a.0) / 2.0);
+            let ratio = amps.map(|it| power_w / it).filter(|it| WATTS_PER_AMP.contains(it));
+            self.visit.watts_per_amp = ratio.or(self.visit.watts_per_amp);
         }
-        let ratings = match (self.bar, self.watts_per_amp) {
-            (Some((why, _)), _) => Err(why),
+        let has_one_phase = self.visit.watts_per_amp.is_some_and(|it| it < ONE_PHASE_WATTS_PER_AMP);
+        self.limiter.on_measured(now, measured, has_one_phase);
+        self.news.push(News::Sample(self.sample(power_w, current_a)));
+    }
+
+    fn sample(&self, power_w: f64, current_a: Option<f64>) -> Sample {
+        let (Connector { flow, transaction }, least_a) =
+            (self.connector, f64::from(self.config.min_current_a.0));
+        let ratings = match (transaction, self.limiter.bar(), self.visit.watts_per_amp) {
+            _ if matches!(flow, Flow::Empty | Flow::Paused) => Err("no car is charging"),
             _ if current_a.is_none() => {
                 Err("its values have no Current.Import, which a limit in amperes needs")
             }
-            _ if self.clear_failed.is_some() => Err("it does not confirm the end of its limit"),
-            (_, Some(watts_per_amp)) => Ok(Ratings::of_cap(least_a * watts_per_amp, USUAL_A * watts_per_amp)),
-            (_, None) => Err("no car is charging"),
+            (_, _, None) => Err("no car is charging"),
+            (None, ..) => Err("its values name no transaction"),
+            (Some(it), ..) if !is_own(it) => {
+                Err("another central system began its transaction, and may have left a limit in it")
+            }
+            _ if self.stack_level().is_none() => Err("it does not show its configuration"),
+            (_, Some(why), _) => Err(why),
+            (_, _, Some(watts_per_amp)) => {
+                Ok(Ratings::of_cap(least_a * watts_per_amp, USUAL_A * watts_per_amp))
+            }
         };
-        self.news = Some(News::Measured(Sample {
+        Sample {
             class: Class::Charger,
             power_w,
+            is_measured: true,
             frequency_hz: None,
             charge_percent: None,
-            has_fault: self.status == Some(ChargePointStatus::Faulted),
+            has_fault: flow == Flow::Faulted,
             ratings: ratings.map_err(String::from),
-        }));
+        }
     }
 
     fn warn_once(&mut self, trouble: &'static str, detail: std::fmt::Arguments<'_>) {
@@ -381,5 +329,11 @@ impl<'a> Session<'a> {
     }
 }
 
+#[cfg(test)]
+mod bench;
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod seeded;
 #[cfg(test)]
 mod tests;

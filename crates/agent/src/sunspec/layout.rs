@@ -86,6 +86,15 @@ impl Layout {
         self.encode(model, [100.0; 2]).filter(|_| self.kind != Kind::Watts)
     }
 
+    /// The offsets from the values to the switch, if only settings that it implements lie between, as in no model 124.
+    pub fn joined(&self, model: &[u16]) -> Option<Range<usize>> {
+        let (values, switch) = (self.values(), usize::from(self.enable.0));
+        let span = values.start.min(switch)..values.end.max(switch + 1);
+        let is_implemented =
+            |at: usize| values.contains(&at) || model.get(at).is_some_and(|it| *it != u16::MAX);
+        (self.kind != Kind::Rates && span.clone().all(is_implemented)).then_some(span)
+    }
+
     pub fn is_on(&self, model: &[u16]) -> bool {
         U16(self.enable.0).read(model).is_some_and(|it| it != 0.0)
     }

@@ -17,6 +17,7 @@ use tokio_modbus::{ExceptionCode, Request, Response};
 use tracing::info;
 
 use crate::config::Address;
+use crate::names::look_up;
 
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -147,9 +148,8 @@ fn silence(patience: Duration) -> anyhow::Error {
 }
 
 async fn connect(address: &Address) -> Result<client::Context> {
-    let stream = timeout(REQUEST_TIMEOUT, TcpStream::connect(address.to_string()))
-        .await
-        .map_err(|_| silence(REQUEST_TIMEOUT))??;
+    let connecting = async { anyhow::Ok(TcpStream::connect(&look_up(address).await?[..]).await?) };
+    let stream = timeout(REQUEST_TIMEOUT, connecting).await.map_err(|_| silence(REQUEST_TIMEOUT))??;
     stream.set_nodelay(true)?;
     // Otherwise the kernel would go on sending a setpoint after the agent has given the connection up.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;

@@ -13,6 +13,8 @@ const LATE_MS: u64 = 1000;
 const ROUND_MS: f64 = 1000.0 * (TIMER_S - 1.0);
 /// If they didn't, they must do so for this many polls running.
 const POLLS_TO_RECOVER: u8 = 25;
+/// An inverter that is off may use so much itself.
+const STANDBY_W: f64 = 100.0;
 
 pub struct Metering {
     pub model: u16,
@@ -22,11 +24,15 @@ pub struct Metering {
     /// When those were asked for.
     pub asked: DeviceTime,
     usual_answer_ms: f64,
-    /// Beside two writes, a round has a poll and reads of a watched model and the steered one. A cap's reads its rating too.
+    /// Beside its writes, a round has a poll and reads of a watched model and the steered one. A cap's reads its rating too.
     pub reads_in_a_round: u8,
+    /// Whether the value and the switch can go in one write.
+    pub can_join: bool,
     polls_to_recover: u8,
     /// Whether it has been seen to change the scale factor apart from the power.
     tears: bool,
+    /// The inverter says that it is off or has tripped, and its power is still that from before.
+    pub is_left_over: bool,
 }
 
 impl Metering {
@@ -44,8 +50,10 @@ impl Metering {
             asked,
             usual_answer_ms,
             reads_in_a_round: 3,
+            can_join: false,
             polls_to_recover: 0,
             tears: false,
+            is_left_over: false,
         }
     }
 
@@ -61,6 +69,9 @@ impl Metering {
         let unchanged_at = std::mem::replace(&mut self.asked, asked);
         let is_timely = took_ms <= LATE_MS && ms_between(unchanged_at, answered) <= LONGEST_GAP_MS;
         let before = std::mem::replace(&mut self.words, words);
+        let (&Meter { power, fault: (state, fault), off, .. }, words) = (self.meter, &self.words);
+        self.is_left_over = state.read(words).is_some_and(|it| it == off || it == fault)
+            && power.read(words).is_some_and(|it| it.abs() > STANDBY_W && power.read(&before) == Some(it));
         !self.is_torn(&before) && before != self.words && is_timely
     }
 
@@ -70,7 +81,16 @@ impl Metering {
 
     /// Whether a setpoint can be kept renewed, if each write takes so long.
     pub fn keeps_up(&self, write_ms: f64) -> bool {
-        f64::from(self.reads_in_a_round) * self.usual_answer_ms + 2.0 * write_ms <= ROUND_MS
+        self.round_ms(if self.can_join { write_ms } else { 2.0 * write_ms }) <= ROUND_MS
+    }
+
+    /// Whether only one write fits in a round. Two are otherwise better, since some inverters take one point at a time.
+    pub fn must_join(&self, write_ms: f64) -> bool {
+        self.can_join && self.round_ms(2.0 * write_ms.max(self.usual_answer_ms)) > ROUND_MS
+    }
+
+    fn round_ms(&self, writes_ms: f64) -> f64 {
+        f64::from(self.reads_in_a_round) * self.usual_answer_ms + writes_ms
     }
 
     /// Whether the power has moved by one digit, in an inverter whose scale factor may yet follow.
@@ -105,6 +125,16 @@ mod tests {
     }
 
     #[test]
+    fn a_power_that_stands_still_in_an_inverter_that_is_off_is_left_over() {
+        let mut metering = Metering::new(103, &METERS[2], words(4000, 0), times(0, 0));
+        let polls = [(4000, 4), (4000, 7), (4000, 1), (3900, 1), (0, 1), (0, 1)].map(|(watts, state)| {
+            metering.on_poll([words(watts, 0), vec![0; 22], vec![state]].concat(), times(0, 0));
+            metering.is_left_over
+        });
+        assert_eq!(polls, [false, true, true, false, false, false]);
+    }
+
+    #[test]
     fn the_agents_own_requests_cost_no_reading_and_a_pause_does() {
         let mut metering = Metering::new(103, &METERS[2], words(0, 0), times(0, 200));
         assert!(metering.on_poll(words(1, 0), times(1400, 200)));
@@ -122,13 +152,14 @@ mod tests {
     fn known_slow_inverter_only_reports() {
         let is_steered = |took_ms| {
             let mut metering = Metering::new(103, &METERS[2], words(0, 0), times(0, took_ms));
+            metering.can_join = true;
             metering.on_poll(words(0, 0), times(1000, took_ms));
             !metering.is_slow()
         };
-        assert!(is_steered(400));
+        assert!(is_steered(500));
         assert!(
-            is_steered(450),
-            "known issue: an inverter that takes 450 ms for each request is not steered"
+            is_steered(550),
+            "known issue: an inverter that takes 550 ms for each request is not steered"
         );
     }
 }

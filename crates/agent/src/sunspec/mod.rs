@@ -137,10 +137,18 @@ impl<'a> Inverter<'a> {
         for id in charge.filter(|_| !self.owes_charge).into_iter().chain(due) {
             self.map.refresh(id).await?;
         }
-        self.tenancy.tend_record(&self.map).await;
+        self.tenancy.tend_record(&self.map);
         self.has_stored |= stores(&self.map);
-        self.metering.reads_in_a_round = if self.has_stored { 3 } else { 4 };
+        self.plan_round();
         Ok(())
+    }
+
+    /// Notes which requests lie between two renewals.
+    fn plan_round(&mut self) {
+        self.metering.reads_in_a_round = if self.has_stored { 3 } else { 4 };
+        let layout = Control::choose(&self.map, self.class(), self.tenancy).map(|it| it.layout);
+        self.metering.can_join = !self.tenancy.refuses_joined
+            && layout.is_ok_and(|it| it.joined(self.map.last(it.model)).is_some());
     }
 
     fn class(&self) -> Class {
@@ -164,7 +172,7 @@ impl<'a> Inverter<'a> {
         let unread = self.map.busy().find(|(_, is_old)| *is_old);
         said.or(unread.map(|(id, _)| format!("it has long been too busy to give model {id}")))
             .or(self.metering.is_slow().then(|| TOO_SLOW.into()))
-            .or(self.tenancy.record.failure.clone())
+            .or(self.tenancy.record.trouble())
     }
 
     fn control(&self) -> Result<Control, Refused> {
@@ -183,6 +191,7 @@ impl<'a> Inverter<'a> {
         Sample {
             class: self.class(),
             power_w: f64::NAN,
+            is_measured: true,
             frequency_hz: None,
             charge_percent: self.map.figure(CHARGE_PERCENT).filter(|_| self.has_stored),
             has_fault: false,
@@ -212,8 +221,9 @@ impl<'a> Inverter<'a> {
             return Ok(());
         };
         let values = control.values(&self.map, setpoint.watts, self.config.invert_setpoint)?;
+        let (joins, holds) = (self.metering.must_join(self.map.write_ms), port.holds(setpoint));
         let meanwhile = meanwhile(self.config, self.unmetered(), &mut self.metering, port);
-        self.tenancy.set(&mut self.map, control.layout, values, setpoint.until, meanwhile).await
+        self.tenancy.set(&mut self.map, control.layout, (values, joins), holds, meanwhile).await
     }
 
     /// Whether it must be sent again after the next poll. Only a failure of the connection is an error.
@@ -259,6 +269,7 @@ impl<'a> Inverter<'a> {
     }
 
     async fn serve(mut self, port: &mut Port) -> Result<()> {
+        self.plan_round();
         let mut polls = self.config.polls();
         let (mut must_poll, mut logged) = (false, None);
         loop {
@@ -266,7 +277,8 @@ impl<'a> Inverter<'a> {
                 biased;
                 write = port.due(), if !must_poll => {
                     let Some(write) = write else {
-                        self.tenancy.disown().await;
+                        self.tenancy.disown();
+                        self.tenancy.record.saved().await;
                         return Ok(());
                     };
                     let began = now();
@@ -305,6 +317,7 @@ impl<'a> Inverter<'a> {
     }
 
     async fn describe(mut self) -> Result<String> {
+        self.plan_round();
         let common = self.map.read(COMMON).await?;
         let [maker, product] = [0..16, 16..32].map(|place| text(common, place));
         let (mut polls, began, mut refreshes) = (self.config.polls(), now(), 0);
@@ -353,7 +366,7 @@ pub async fn serve(config: &Config, host: &Host, tenancy: &mut Tenancy, port: &m
             () = given_up => return Ok(()),
         };
         let serial = text(map.read(COMMON).await?, 48..64);
-        tenancy.record.recognise(map.unit, serial.trim().into()).await?;
+        tenancy.record.recognise(map.unit, serial.trim().into())?;
         Inverter::scan(config, map, tenancy).await?.serve(port).await
     }
     .await;

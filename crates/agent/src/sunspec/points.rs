@@ -72,6 +72,8 @@ pub struct Meter {
     pub frequency: Scaled,
     /// The operating state, and its value in a fault.
     pub fault: (Point, f64),
+    /// Its value when the inverter is off.
+    pub off: f64,
 }
 
 /// The finest frequency comes first.
@@ -81,18 +83,21 @@ pub static METERS: [Meter; 3] = [
         power: Scaled(I16(8), Some(114)),
         frequency: Scaled(U32(15), Some(113)),
         fault: (U16(2), 6.0),
+        off: 0.0,
     },
     Meter {
         models: &[113, 112, 111],
         power: Scaled(F32(20), None),
         frequency: Scaled(F32(22), None),
         fault: (U16(46), 7.0),
+        off: 1.0,
     },
     Meter {
         models: &[103, 102, 101],
         power: Scaled(I16(12), Some(13)),
         frequency: Scaled(U16(14), Some(15)),
         fault: (U16(36), 7.0),
+        off: 1.0,
     },
 ];
 

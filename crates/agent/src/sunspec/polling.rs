@@ -37,7 +37,8 @@ pub fn metered(
     }
     let power_w = if config.invert_power { power_w } else { -power_w };
     Ok(Sample {
-        power_w,
+        power_w: if metering.is_left_over { 0.0 } else { power_w },
+        is_measured: !metering.is_left_over,
         frequency_hz: Some(frequency_hz),
         has_fault: fault.0.read(words) == Some(fault.1),
         ..rest

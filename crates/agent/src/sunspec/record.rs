@@ -3,8 +3,17 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
+use nordlicht_device::DeviceTime;
 use nordlicht_runtime::files::{OWNER_ONLY, Source, write_toml};
 use serde::{Deserialize, Serialize};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::{ms_between, now};
+
+pub const UNSAVED: &str = "the agent has yet to save its state";
+/// An inverter whose save has taken longer offers nothing, since its setpoint would wait for that.
+const HELD_UP_MS: u64 = 2000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Facts {
@@ -20,8 +29,11 @@ struct Facts {
 pub struct Record {
     path: PathBuf,
     facts: Option<Facts>,
-    /// Why the file lacks them.
-    pub failure: Option<String>,
+    /// They have changed since the last save began.
+    is_changed: bool,
+    saving: Option<(DeviceTime, JoinHandle<Result<()>>)>,
+    /// Why the last save has failed.
+    failure: Option<String>,
 }
 
 impl Record {
@@ -31,7 +43,7 @@ impl Record {
                 .parse()
                 .context("the state is damaged; see \"State\" in docs/integrate/agent.md")
         };
-        Ok(Self { facts: path.try_exists()?.then(read).transpose()?, path, failure: None })
+        Ok(Self { facts: path.try_exists()?.then(read).transpose()?, path, ..Self::default() })
     }
 
     pub fn unit(&self) -> Option<u8> {
@@ -39,7 +51,7 @@ impl Record {
     }
 
     /// The first inverter that is found stays the device's.
-    pub async fn recognise(&mut self, unit: u8, serial: String) -> Result<()> {
+    pub fn recognise(&mut self, unit: u8, serial: String) -> Result<()> {
         let known = self.facts.clone().unwrap_or_default();
         ensure!(
             known.serial.is_empty() || known.serial == serial,
@@ -47,7 +59,7 @@ impl Record {
             known.serial,
             self.path.display()
         );
-        self.keep(Facts { unit, serial, ..known }).await;
+        self.keep(Facts { unit, serial, ..known });
         Ok(())
     }
 
@@ -55,25 +67,49 @@ impl Record {
         self.facts.as_ref().filter(|it| it.found.0 == model).map_or(&[], |it| &it.found.1)
     }
 
-    pub async fn keep_found(&mut self, model: u16, words: Vec<u16>) {
-        self.keep(Facts { found: (model, words), ..self.facts.clone().unwrap_or_default() }).await
+    pub fn keep_found(&mut self, model: u16, words: Vec<u16>) {
+        self.keep(Facts { found: (model, words), ..self.facts.clone().unwrap_or_default() });
     }
 
-    /// Does nothing unless the last write has failed.
-    pub async fn try_again(&mut self) {
-        self.keep(self.facts.clone().unwrap_or_default()).await
+    fn keep(&mut self, facts: Facts) {
+        self.is_changed |= self.facts.replace(facts) != self.facts;
+        self.tend();
     }
 
-    async fn keep(&mut self, facts: Facts) {
-        if self.facts.replace(facts.clone()).as_ref() != Some(&facts) || self.failure.is_some() {
-            let (path, heading) =
-                (self.path.clone(), "The agent's own. Delete it only when the inverter has been replaced.");
-            // It stays so if the caller stops waiting.
-            self.failure = Some("the agent has yet to save its state".into());
-            let written =
-                tokio::task::spawn_blocking(move || write_toml(&path, heading, &facts, OWNER_ONLY)).await;
-            let error = written.map_err(anyhow::Error::from).and_then(|it| it).err();
-            self.failure = error.map(|it| format!("the agent can't save its state: {it:#}"));
+    /// Takes the outcome of a save that has ended, and begins the next if the file lacks anything. It never waits.
+    pub fn tend(&mut self) {
+        self.finish().now_or_never();
+        if self.saving.is_none() && (self.is_changed || self.failure.is_some()) {
+            let (path, facts) = (self.path.clone(), self.facts.clone().unwrap_or_default());
+            let heading = "The agent's own. Delete it only when the inverter has been replaced.";
+            let save = spawn_blocking(move || write_toml(&path, heading, &facts, OWNER_ONLY));
+            (self.saving, self.is_changed) = (Some((now(), save)), false);
         }
+    }
+
+    async fn finish(&mut self) {
+        if let Some((_, save)) = &mut self.saving {
+            let error = save.await.map_err(anyhow::Error::from).flatten().err();
+            (self.saving, self.failure) =
+                (None, error.map(|it| format!("the agent can't save its state: {it:#}")));
+        }
+    }
+
+    /// Waits until the file has the facts, or their save has failed. Safe to cancel.
+    pub async fn saved(&mut self) {
+        self.finish().await;
+        if self.is_changed {
+            self.tend();
+            self.finish().await;
+        }
+    }
+
+    /// Why a setpoint could not be noted in time.
+    pub fn trouble(&self) -> Option<String> {
+        let is_held_up = self
+            .saving
+            .as_ref()
+            .is_some_and(|(since, save)| !save.is_finished() && ms_between(*since, now()) > HELD_UP_MS);
+        self.failure.clone().or(is_held_up.then(|| UNSAVED.into()))
     }
 }

@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use nordlicht_device::DeviceTime;
 use tokio::time::timeout;
 
 use super::layout::{Kind, LAYOUTS, Layout, TIMER_S};
 use super::map::Map;
 use super::points::Point;
-use super::record::Record;
-use super::refusal::{Refused, refusal, unless_refused_for_good};
+use super::record::{Record, UNSAVED};
+use super::refusal::{Passing, Refused, refusal, unless_refused_for_good};
 use super::setbacks::Setbacks;
 use crate::{ms_between, now};
 
@@ -21,7 +21,7 @@ use crate::{ms_between, now};
 const READ_BACK_MS: u64 = 2500;
 /// A droop ends many setpoints in an hour, and to note each would wear a memory card out.
 const NOTE_EVERY_MS: u64 = 600_000;
-/// The meter is polled this often while a save lasts. A park's first order has thousands wait for one disk.
+/// A setpoint waits so long for its save, and then for the next poll. A park's first order has thousands wait for one disk.
 const SLOW_SAVE: Duration = Duration::from_millis(100);
 
 pub trait Meanwhile: AsyncFnMut(&mut Map<'_>) -> Result<()> {}
@@ -43,6 +43,8 @@ pub struct Tenancy {
     switched: Option<DeviceTime>,
     /// See [`crate::sample::Ratings::is_unproven`].
     pub is_unproven: bool,
+    /// It has refused the value and the switch in one write.
+    pub refuses_joined: bool,
     has_looked: bool,
 }
 
@@ -65,23 +67,23 @@ impl Tenancy {
     }
 
     /// Notes, if it is so, that no setpoint which the next agent finds is this one's.
-    pub async fn disown(&mut self) {
+    pub fn disown(&mut self) {
         if !self.is_borrowing() {
-            self.record.keep_found(0, Vec::new()).await;
+            self.record.keep_found(0, Vec::new());
         }
     }
 
     /// Call it with each refresh.
-    pub async fn tend_record(&mut self, map: &Map<'_>) {
+    pub fn tend_record(&mut self, map: &Map<'_>) {
         let is_left =
             !self.is_borrowing() && LAYOUTS.iter().any(|it| !self.record.found(it.model).is_empty());
         let is_taken = LAYOUTS.iter().any(|it| self.is_anothers(it, map.last(it.model)));
         let is_due = self.noted.is_none_or(|at| ms_between(at, now()) >= NOTE_EVERY_MS);
         if is_left && (is_taken || is_due && !self.has_left_traces(map)) {
             self.noted = Some(now());
-            self.disown().await;
+            self.disown();
         }
-        self.record.try_again().await;
+        self.record.tend();
     }
 
     /// Whether a model that it has given back has yet to show that.
@@ -111,12 +113,13 @@ impl Tenancy {
     }
 
     /// The model must just have been read, and be nobody else's. `meanwhile` keeps the meter heard between writes.
+    /// If it `joins`, a renewal is one write.
     pub async fn set(
         &mut self,
         map: &mut Map<'_>,
         layout: &'static Layout,
-        values: Vec<u16>,
-        until: DeviceTime,
+        (values, joins): (Vec<u16>, bool),
+        holds: impl Fn() -> bool,
         mut meanwhile: impl Meanwhile,
     ) -> Result<()> {
         let &Layout { model: id, enable: (switch, on), .. } = layout;
@@ -131,12 +134,10 @@ impl Tenancy {
             if is_behind {
                 write(map, id, (layout.timer, TIMER_S)).await?;
             } else {
-                let mut saving = Box::pin(self.record.keep_found(id, layout.touched(map.last(id))));
-                while timeout(SLOW_SAVE, &mut saving).await.is_err() {
-                    meanwhile(map).await?;
-                }
-                drop(saving);
-                self.record.failure.clone().map_or(Ok(()), |why| Err(Refused(why)))?;
+                self.record.keep_found(id, layout.touched(map.last(id)));
+                let saved = timeout(SLOW_SAVE, self.record.saved()).await;
+                saved.map_err(|_| anyhow!(Passing).context(Refused(UNSAVED.into())))?;
+                self.record.trouble().map_or(Ok(()), |why| Err(Refused(why)))?;
             }
             (self.borrowed, self.unconfirmed, self.switched) = (Some(layout), None, None);
             meanwhile(map).await?;
@@ -159,13 +160,27 @@ impl Tenancy {
         let is_dropped = self.switched.is_some_and(|at| ms_between(at, now()) >= READ_BACK_MS);
         self.is_unproven = is_dropped || self.is_unproven && !is_kept;
         ensure!(!is_dropped, layout.refuse("does not keep its switch on"));
+        // An inverter may take the switch before the value, so it is never turned on that way.
+        if let Some(span) = layout.joined(map.last(id)).filter(|_| joins && is_kept && holds()) {
+            let mut words = map.last(id).to_vec();
+            words[layout.values()].copy_from_slice(&values);
+            words[usize::from(switch)] = on;
+            self.written = values;
+            let outcome = map.write(id, span.start as u16, &words[span]).await;
+            self.refuses_joined = outcome.as_ref().is_err_and(|it| it.is::<Refused>() && !it.is::<Passing>());
+            self.switched = Some(now());
+            return outcome;
+        }
         // Each answer may have taken longer than the hold had left. The release then comes next.
-        if now() < until {
+        if holds() {
             self.written = values;
             map.write(id, layout.value.0.offset(), &self.written).await?;
         }
+        if joins {
+            meanwhile(map).await?;
+        }
         // Some inverters take a value only when they are enabled anew.
-        if now() < until {
+        if holds() {
             map.write(id, switch, &[on]).await?;
             self.switched.get_or_insert_with(now);
         }

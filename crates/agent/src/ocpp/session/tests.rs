@@ -1,159 +1,200 @@
 use serde_json::{Value, json};
 
+use super::bench::{Bench, config};
+use super::model::{Charger, DEFAULT, OF_TRANSACTION, Profile, limit};
 use super::*;
-use crate::port::Setpoint;
 
-/// The start of 2027.
-const START_MS: i64 = 1_798_761_600_000;
+const OFFER_W: u32 = 6900;
 
-struct Bench<'a> {
-    session: Session<'a>,
-    ms: u64,
+fn charger() -> Charger {
+    Charger { car: Some((16.0, 3)), react_ms: 1000, ..Charger::default() }
 }
 
-fn config() -> Config {
-    serde_json::from_value(json!({"id": "a", "password": "", "id_tags": ["ABBA"]})).unwrap()
+fn offering(config: &Config, charger: Charger) -> Bench<'_> {
+    let mut bench = Bench::new(config, charger);
+    bench.run(25);
+    assert_eq!(bench.offer_w(), OFFER_W);
+    bench
 }
 
-impl<'a> Bench<'a> {
-    /// With a charger that has accepted everything, and draws 16 A on three phases.
-    fn charging(config: &'a Config) -> Self {
-        let mut bench = Self { session: Session::new(config, DeviceTime(0)), ms: BOOT_MS };
-        while let Some(call) = bench.call() {
-            bench.answer(&call, "Accepted");
-        }
-        assert_eq!(bench.measure(0, 16.0), Some(Ok(4140.0)));
-        bench
-    }
+fn why_not(bench: &Bench<'_>) -> String {
+    bench.last.clone().unwrap().ratings.unwrap_err()
+}
 
-    fn time(&self) -> Time {
-        Time { steady: DeviceTime(self.ms * 1000), wall_ms: START_MS + self.ms as i64 }
-    }
-
-    fn call(&mut self) -> Option<Value> {
-        self.session.next_call(self.time()).map(|text| serde_json::from_str(&text).unwrap())
-    }
-
-    fn send(&mut self, frame: Value) -> Option<Value> {
-        self.session.on_text(self.time(), &frame.to_string()).map(|text| serde_json::from_str(&text).unwrap())
-    }
-
-    fn answer(&mut self, call: &Value, status: &str) {
-        assert_eq!(self.send(json!([3, call[1], {"status": status}])), None);
-    }
-
-    fn limit(&mut self, watts: f64) -> Value {
-        self.session.on_write(Write::Set(Setpoint { watts, until: DeviceTime(u64::MAX) }));
-        self.call().unwrap()
-    }
-
-    /// Sends values of this age. If they count, returns the least power that it offers.
-    fn measure(&mut self, age_ms: i64, amps: f64) -> Option<Result<f64, String>> {
-        let values = [("Power.Active.Import", 690.0 * amps), ("Current.Import", amps)]
-            .map(|(measurand, value)| json!({"measurand": measurand, "value": value.to_string()}));
-        let at = date(self.time().wall_ms - age_ms).inner().to_rfc3339();
-        let payload = json!({"connectorId": 1, "meterValue": [{"timestamp": at, "sampledValue": values}]});
-        assert_eq!(self.send(json!([2, "m", "MeterValues", payload])), Some(json!([3, "m", {}])));
-        let Some(News::Measured(sample)) = self.session.news.take() else { return None };
-        Some(sample.ratings.map(|it| -it.feed_w))
-    }
+fn last_call<'a>(bench: &'a Bench<'_>, action: &str) -> &'a Value {
+    &bench.heard.iter().rfind(|it| it.1[2] == action).unwrap().1
 }
 
 #[test]
 fn a_profile_is_in_tenths_of_an_ampere_never_under_the_minimum_and_ends_by_itself() {
     let config = config();
-    let mut bench = Bench::charging(&config);
-    for (watts, amps) in [(6900.0, 10.0), (4150.0, 6.1), (1000.0, 6.0)] {
-        let call = bench.limit(watts);
-        let (profile, schedule) =
-            (&call[3]["csChargingProfiles"], &call[3]["csChargingProfiles"]["chargingSchedule"]);
+    let mut bench = offering(&config, charger());
+    for (activation, amps) in [(600, 10.0), (999, 6.1), (1000, 6.0)] {
+        bench.activation = activation;
+        bench.run(40);
+        let schedule = &last_call(&bench, "SetChargingProfile")[3]["csChargingProfiles"]["chargingSchedule"];
         assert_eq!(schedule["chargingSchedulePeriod"], json!([{"startPeriod": 0, "limit": amps}]));
-        assert_eq!(profile["validTo"], "2027-01-01T00:00:31.000Z");
-        assert_eq!(
-            (&schedule["startSchedule"], &schedule["duration"]),
-            (&json!("2026-12-31T23:59:59.000Z"), &json!(32))
-        );
-        bench.answer(&call, "Accepted");
+        assert_eq!(bench.charger.amps, amps);
+        assert_eq!(limit(&bench.charger.profiles, bench.wall_ms + 30_000).0, 32.0);
     }
 }
 
 #[test]
-fn values_that_are_old_ahead_or_repeated_are_no_measurement() {
+fn values_that_are_old_or_ahead_are_no_measurement_and_have_the_clock_set() {
+    for (ahead_ms, counts) in
+        [(-3000, false), (3000, false), (-3_600_000, false), (-1000, true), (1900, true)]
+    {
+        let config = config();
+        let mut bench = Bench::new(&config, charger());
+        bench.ahead_ms = ahead_ms;
+        let is_told =
+            |bench: &Bench<'_>| bench.heard.iter().any(|it| it.1[3]["requestedMessage"] == "Heartbeat");
+        bench.run(15);
+        assert_eq!((bench.last.is_some(), is_told(&bench)), (counts, !counts), "{ahead_ms}");
+        bench.run(50);
+        assert!(is_told(&bench));
+    }
+}
+
+#[test]
+fn a_value_that_is_repeated_is_no_measurement() {
     let config = config();
-    let mut bench = Bench::charging(&config);
-    assert_eq!([0, 2001, -2001, 3_600_000].map(|age_ms| bench.measure(age_ms, 16.0)), [const { None }; 4]);
-    bench.ms += 3000;
-    assert!(bench.measure(1900, 16.0).is_some());
+    let mut bench = offering(&config, charger());
+    let samples = [0, 1].map(|_| {
+        bench.charger.send_values(bench.wall_ms);
+        let call = bench.charger.calls.pop().unwrap();
+        bench.send(&call);
+        bench.session.news.drain(..).count()
+    });
+    assert_eq!(samples, [1, 0]);
 }
 
 #[test]
 fn a_release_overtakes_a_slow_answer_and_is_repeated_until_it_is_confirmed() {
     let config = config();
-    let mut bench = Bench::charging(&config);
-    let slow = bench.limit(6900.0);
-    bench.session.on_write(Write::Release);
-    let clear = bench.call().unwrap();
-    assert_eq!(clear[2], "ClearChargingProfile");
-    bench.answer(&slow, "Accepted");
-    assert_eq!((bench.call(), bench.session.is_released()), (None, false));
-
-    bench.send(json!([4, clear[1], "InternalError", "", {}]));
-    bench.ms += CLEAR_AGAIN_MS;
-    assert!(bench.measure(0, 10.0).unwrap().is_err());
-    let again = bench.call().unwrap();
-    bench.answer(&again, "Accepted");
-    assert!(again[2] == clear[2] && bench.session.is_released());
+    let mut bench = offering(&config, charger());
+    (bench.activation, bench.save_ms) = (1000, 5000);
+    bench.run(1);
+    bench.activation = 0;
+    bench.run(1);
+    assert!(bench.is_saving() && bench.heard.last().unwrap().1[2] == "ClearChargingProfile");
+    bench.run(3);
+    assert!(bench.session.may_hold());
+    bench.answer_ms = 60_000;
+    bench.run(1);
+    let id = last_call(&bench, "ClearChargingProfile")[1].clone();
+    bench.send(&json!([4, id, "InternalError", "", {}]));
+    assert!(bench.session.may_hold() && bench.session.limiter.bar().is_some());
+    bench.answer_ms = 0;
+    bench.run(2);
+    assert!(!bench.session.may_hold() && bench.charger.profiles.is_empty());
 }
 
 #[test]
-fn one_that_refuses_a_profile_or_leaves_it_unanswered_offers_nothing_until_it_takes_a_trial() {
-    for status in [Some("Rejected"), None] {
+fn one_that_refuses_a_profile_or_leaves_it_unanswered_offers_nothing_until_it_passes_a_trial() {
+    for refuses in [true, false] {
         let config = config();
-        let mut bench = Bench::charging(&config);
-        let call = bench.limit(6900.0);
-        status.inspect(|it| bench.answer(&call, it));
-        bench.ms += ANSWER_MS;
-        let clear = bench.call().unwrap();
-        assert!(clear[2] == "ClearChargingProfile" && matches!(bench.session.news, Some(News::Outdated)));
-        bench.answer(&clear, "Unknown");
-        assert!(bench.measure(0, 16.0).unwrap().is_err());
-
-        bench.ms += RETRY_MS;
-        let trial = bench.call().unwrap();
-        assert!(trial[3]["csChargingProfiles"]["validFrom"].as_str() > Some("2027-01-01T01"));
-        bench.answer(&trial, "Accepted");
-        assert_eq!(bench.measure(0, 16.0), Some(Ok(4140.0)));
-        assert_eq!(bench.call().unwrap()[2], "ClearChargingProfile");
+        let mut bench = offering(&config, charger());
+        (bench.activation, bench.save_ms) = (1000, i64::MAX / 2);
+        bench.run(1);
+        if refuses {
+            let id = last_call(&bench, "SetChargingProfile")[1].clone();
+            bench.send(&json!([3, id, {"status": "Rejected"}]));
+        }
+        bench.save_ms = 0;
+        let offers_w = [10, 45, 35].map(|seconds| {
+            bench.run(seconds);
+            bench.offer_w()
+        });
+        assert_eq!(offers_w, [0, 0, OFFER_W]);
     }
 }
 
 #[test]
-fn one_that_ignores_its_limit_offers_nothing() {
-    for (amps, offers) in [(11.0, true), (16.0, false)] {
+fn one_that_ignores_its_limit_offers_nothing_for_ten_minutes_whatever_its_connection_does() {
+    let config = config();
+    let mut bench = offering(&config, Charger { ignores_limits: true, ..charger() });
+    bench.activation = 100;
+    bench.run(60);
+    assert_eq!(bench.offer_w(), OFFER_W, "1 A is within a meter's error");
+    bench.activation = 1000;
+    bench.run(30);
+    bench.activation = 0;
+    bench.hang_up(1000);
+    bench.run(5);
+    bench.send(&json!([2, "1", "BootNotification", {}]));
+    bench.run(550);
+    assert_eq!((bench.offer_w(), &*why_not(&bench)), (0, "it has accepted a limit, and not kept to it"));
+    bench.run(60);
+    assert_eq!(bench.offer_w(), OFFER_W);
+}
+
+#[test]
+fn one_whose_transaction_may_hold_anothers_profile_only_reports() {
+    let overruling = Profile::standing(1, OF_TRANSACTION, 8, vec![(0, (16.0, 3))]);
+    for (charger, why) in [
+        (Charger { transaction: Some(42), ..charger() }, "another central system"),
+        (Charger { profiles: vec![overruling], ..charger() }, "its schedule doesn't show"),
+    ] {
+        let (config, profiles) = (config(), charger.profiles.clone());
+        let mut bench = Bench::new(&config, charger);
+        bench.activation = 1000;
+        bench.run(100);
+        assert!(why_not(&bench).contains(why) && bench.charger.profiles == profiles, "{}", why_not(&bench));
+    }
+    let config = config();
+    let transaction = offering(&config, charger()).charger.transaction;
+    offering(&config, Charger { transaction, ..charger() });
+}
+
+#[test]
+fn a_limit_that_the_owner_sets_during_an_order_holds_within_seconds() {
+    for rate in [(0.0, 3), (8.0, 3), (16.0, 1)] {
         let config = config();
-        let mut bench = Bench::charging(&config);
-        let call = bench.limit(6900.0);
-        bench.answer(&call, "Accepted");
-        let offered = [1000, IGNORED.1 - 1, 1].map(|ms| {
-            bench.ms += ms;
-            bench.measure(0, amps).unwrap().is_ok()
-        });
-        assert_eq!(offered, [true, true, offers]);
+        let mut bench = offering(&config, charger());
+        bench.activation = 500;
+        bench.run(20);
+        bench.charger.profiles.push(Profile::standing(1, DEFAULT, 0, vec![(0, rate)]));
+        bench.run(3);
+        for _ in 0..60 {
+            let (amps, phases) = limit(&bench.charger.profiles, bench.wall_ms);
+            assert!(amps <= rate.0 && phases <= rate.1, "{rate:?}");
+            bench.run(1);
+        }
+    }
+}
+
+#[test]
+fn a_measurand_is_added_and_a_change_that_needs_a_reboot_stands() {
+    for (sent, status, changes) in [
+        ("SoC", "RebootRequired", &["SoC,Power.Active.Import,Current.Import"][..]),
+        ("SoC", "Rejected", &["SoC,Power.Active.Import,Current.Import", "SoC,Power.Active.Import"]),
+        ("Current.Import, Power.Active.Import", "Rejected", &[]),
+    ] {
+        let (mut settings, mut made) = (Settings::default(), Vec::new());
+        settings
+            .on_answer(&json!({"configurationKey": [{"key": "MeterValuesSampledData", "value": sent}]}), 2);
+        while let Some((_, call)) = settings.call() {
+            made.extend((call["key"] == "MeterValuesSampledData").then(|| call["value"].clone()));
+            settings.on_answer(&json!({"status": status}), 2);
+        }
+        assert_eq!(made, changes);
     }
 }
 
 #[test]
 fn every_call_gets_an_answer_and_only_known_tags_may_charge() {
     let config = config();
-    let mut bench = Bench::charging(&config);
+    let mut bench = offering(&config, charger());
     for (tag, status) in [("abba", "Accepted"), ("other", "Invalid")] {
-        let answer = bench.send(json!([2, "1", "Authorize", {"idTag": tag}]));
+        let answer = bench.send(&json!([2, "1", "Authorize", {"idTag": tag}]));
         assert_eq!(answer, Some(json!([3, "1", {"idTagInfo": {"status": status}}])));
     }
-    for (action, code) in
-        [("MeterValues", "FormationViolation"), ("Fly", "FormationViolation"), ("ClearCache", "NotSupported")]
-    {
-        assert_eq!(bench.send(json!([2, "2", action, {}])).unwrap()[2], code);
+    for action in ["MeterValues", "StopTransaction"] {
+        assert_eq!(bench.send(&json!([2, "2", action, {"vendors": 1}])), Some(json!([3, "2", {}])));
     }
-    assert_eq!([json!([3]), json!({}), json!([2, 5])].map(|it| bench.send(it)), [None, None, None]);
+    for action in ["Fly", "ClearCache"] {
+        assert_eq!(bench.send(&json!([2, "2", action, {}])).unwrap()[2], "NotSupported");
+    }
+    assert_eq!([json!([3]), json!({}), json!([2, 5])].map(|it| bench.send(&it)), [None, None, None]);
 }
