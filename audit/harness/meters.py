@@ -14,7 +14,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from device import CIPHER, DecryptionError, Seat, addresses, frames, number, seal
+from pyaegis import DecryptionError
+
+from device import CIPHER, Seat, addresses, frames, number, seal
 
 from .api import now_ms
 from .deployment import Deployment

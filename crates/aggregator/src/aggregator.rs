@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nordlicht_core::folder::{FolderDuty, FolderSeen, Verdict};
 use nordlicht_core::loads::LoadList;
-use nordlicht_core::member::Member;
+use nordlicht_core::member::{Made, Member};
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::lease::LeaseMessage;
@@ -213,8 +213,9 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         let current_at = self.cluster.currency.at().window();
+        let bounds = (now, self.member.bounds(now).unwrap_or_default());
         let (moved_from, unmoved_until) =
-            (self.cluster.moved_from(map, time), self.cluster.unmoved_until(map));
+            (self.cluster.moved_from(map, bounds), self.cluster.unmoved_until(map, bounds));
         self.headcount.on_current(current_at, &self.cluster.currency.voters);
         self.headcount.warned_since = self.member.warned_since();
         for (&id, region) in &mut self.regions {
@@ -305,9 +306,9 @@ impl Aggregator {
 
     /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
     pub fn view(&self, now: Mono) -> Option<View> {
-        let (fleet, time) = (self.fleet.as_ref()?, self.member.time(now)?);
+        let (fleet, time, bounds) = (self.fleet.as_ref()?, self.member.time(now)?, self.member.bounds(now)?);
         let (roster_until, copies) =
-            (self.headcount.sure_until(time.window()), self.cluster.copies(now, &fleet.map));
+            (self.headcount.sure_until(time.window()), self.cluster.copies((now, bounds), &fleet.map));
         let shared = Arc::new(copies.clone());
         let view = |region: &OwnedRegion| {
             region.view((now, time), roster_until, fleet.roster.clone(), shared.clone())
@@ -316,6 +317,7 @@ impl Aggregator {
             me: self.me,
             now,
             time,
+            bounds,
             map: fleet.map.clone(),
             roster: fleet.roster.clone(),
             roster_until,
@@ -350,7 +352,7 @@ impl Aggregator {
         ];
         report.counters.extend(named.map(|(name, count)| (name.to_owned(), count)));
         self.access.add_to(&mut report);
-        self.cluster.on_report(now, self.me, report.clone());
+        self.cluster.on_report((now, now), self.me, report.clone());
         self.member.report(now, report, out);
     }
 
@@ -363,15 +365,27 @@ impl Aggregator {
         self.due
     }
 
-    fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
+    fn on_report(&mut self, now: Mono, from: NodeId, mut report: Report) {
+        let by_roster = report.roster.map(|it| ClusterTime(it.window.start_ms() * 1000));
+        let stated = report.gateway.as_ref().map(|it| it.time).or(by_roster);
+        let made =
+            report.reached.made.0.or(stated.map(Made::at)).and_then(|made| self.member.when(now, made));
+        let made = made.unwrap_or_default();
+        if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
+            self.access.on_report((made, time), (self.me, from), &report, map);
+            // The sender's clock may be ahead.
+            let window = time.minus(now.since(made)).window();
+            report
+                .roster
+                .iter_mut()
+                .filter(|_| report.reached.made.0.is_some())
+                .for_each(|it| it.window = it.window.min(window));
+        }
         if let Some(fleet) = &self.fleet {
             self.cluster.watch_relays(now, from, &report, &fleet.map);
             self.headcount.on_report(now, &fleet.map, (self.me, from), &report);
         }
-        if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
-            self.access.on_report((now, time), (self.me, from), &report, map);
-        }
-        self.cluster.on_report(now, from, report);
+        self.cluster.on_report((now, made), from, report);
     }
 
     fn on_loads(&mut self, now: Mono, id: RegionId, loads: &LoadList) {
@@ -383,7 +397,7 @@ impl Aggregator {
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.
-    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, regions }: Publish) {
+    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, regions, made }: Publish) {
         let (Some(time), Some(fleet)) = (self.follow(now), &self.fleet) else { return };
         let mut has_gap = false;
         for part in regions {
@@ -407,7 +421,9 @@ impl Aggregator {
                 }
             }
             region.recent.close_column();
-            let head = Head { boot, seq: part.seq, refilled: part.refilled };
+            let made =
+                self.member.when(now, made.0.unwrap_or(Made::at(part.watermark.time))).unwrap_or_default();
+            let head = Head { boot, seq: part.seq, refilled: part.refilled, made };
             has_gap |= region.feeds.on_publish((now, time), from.index, head, part.watermark, all_kept);
             if let Some(catalogue) = self.cluster.catalogue() {
                 region.feeds.settle(from.index, catalogue, now, time.window());

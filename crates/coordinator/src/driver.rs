@@ -245,7 +245,7 @@ impl Driver {
         report.disk_failed = self.coordinator.disk_failed;
         let is_heard = |it| self.coordinator.has_heard(self.node.now(), it, Report::UNHEARD_AFTER);
         report.set_heard_coordinators(&cluster.map, is_heard);
-        if let Some(time) = self.coordinator.time(self.node.now()) {
+        if let Some(time) = self.coordinator.earliest_time(self.node.now()) {
             report.roster = Some(RosterHeld { version: cluster.roster.version, window: time.window() });
             report.enrolment_ready = self.coordinator.enrolment_ready();
         }

@@ -1,6 +1,7 @@
 //! A node's side of belonging to the cluster: heartbeats, cluster time, the map and the roster.
 
 mod clock;
+mod dating;
 mod fetch;
 mod own_folder;
 
@@ -8,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use clock::Clock;
+pub use dating::Made;
+use dating::Receivers;
 use fetch::Fetcher;
 use nordlicht_wire::{FeederId, Window};
 use own_folder::OwnFolder;
@@ -18,8 +21,10 @@ use crate::message::lease::Stamp;
 use crate::message::member::{
     Echo, Heartbeat, MemberMessage, Reached, Report, RosterHeld, SettingsHeld, Waiting, Warning,
 };
+use crate::message::packed::Trailer;
 use crate::message::roster::RosterAnswer;
 use crate::products::Amendment;
+use crate::time::TimeBounds;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
 /// What a relay without a sure time has learnt from its devices.
@@ -40,6 +45,8 @@ const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
 const ECHOES: Duration = Duration::from_millis(290);
 /// With so long between two of its heartbeats, a node has been paused.
 const PAUSE: Duration = Duration::from_secs(1);
+/// How often an aggregator tells the other nodes its clock, by which they [date](Made) what they send it.
+const TELLS_CLOCK: Duration = Duration::from_secs(1);
 pub const REPORT: Duration = Duration::from_millis(750);
 /// Placement acts on these.
 const GATEWAY_REPORT: Duration = Duration::from_millis(250);
@@ -51,6 +58,7 @@ pub struct Member {
     boot: u64,
     coordinators: Vec<NodeId>,
     clock: Clock,
+    receivers: Receivers,
     /// The peer that was last asked for the time.
     asked: Option<NodeId>,
     /// How many more it asks before devices are told the time. 0 for good once they have been.
@@ -69,6 +77,7 @@ pub struct Member {
     awake_since: Mono,
     next_heartbeat: Mono,
     next_echo: Mono,
+    next_telling: Mono,
     next_report: Mono,
     next_counters: Mono,
     left: bool,
@@ -81,6 +90,7 @@ impl Member {
             boot,
             coordinators,
             clock: Clock::default(),
+            receivers: Receivers::default(),
             asked: None,
             first_asks: 4,
             device_clocks: Clock::default(),
@@ -94,6 +104,7 @@ impl Member {
             awake_since: Mono(0),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
+            next_telling: Mono(0),
             next_report: Mono(0),
             next_counters: Mono(0),
             left: false,
@@ -120,7 +131,10 @@ impl Member {
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
         match message {
             MemberMessage::AskTime { boot, sent } => {
-                if let Some(time) = self.sure_time(now).filter(|_| !self.clock.is_vague()) {
+                self.receivers.hear(now, from, boot, sent);
+                if let Some(time) =
+                    self.sure_time(now).filter(|_| tells_time(self.me) && !self.clock.is_vague())
+                {
                     out.send(from, Message::Member(MemberMessage::PeerTime { boot, sent, time }));
                 }
                 return;
@@ -184,6 +198,9 @@ impl Member {
         if let Some((warning, _)) = self.open_warning() {
             self.tell_coordinators(&MemberMessage::Warned(warning), out);
         }
+        if self.me.role == Role::Aggregator && now >= self.next_telling {
+            self.tell_clock(now, out);
+        }
         if self.clock.is_vague() {
             self.ask_a_peer(now, out);
         }
@@ -194,7 +211,22 @@ impl Member {
         }
     }
 
-    /// Never retreats. None until a coordinator has given the time.
+    /// For comparisons with the times of other nodes.
+    pub fn bounds(&self, now: Mono) -> Option<TimeBounds> {
+        self.clock.bounds(now)
+    }
+
+    /// The date for a message that is made now.
+    pub fn made(&self, now: Mono, to: NodeId) -> Made {
+        self.receivers.date(now, self.bounds(now).unwrap_or_default().earliest, to)
+    }
+
+    /// The earliest that another node can have made a message with this date. None without the time.
+    pub fn when(&self, now: Mono, made: Made) -> Option<Mono> {
+        Some(made.on_clock(self.boot, now, self.bounds(now)?))
+    }
+
+    /// Labels windows, and never retreats. None until a coordinator has given the time.
     #[inline]
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
         self.clock.time(now)
@@ -303,11 +335,14 @@ impl Member {
             self.next_counters = now + (REPORT - GATEWAY_REPORT / 2);
         }
         for (aggregator, _) in map.with_role(Role::Aggregator).filter(|(node, _)| *node != self.me) {
+            let made = Trailer(Some(self.made(now, aggregator)));
             for report in [has_counters.then_some(&report), brief.gateway.is_some().then_some(&brief)]
                 .into_iter()
                 .flatten()
             {
-                out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
+                let mut report = report.clone();
+                report.reached.made = made.clone();
+                out.send(aggregator, Message::Member(MemberMessage::Report(report)));
             }
         }
     }
@@ -337,6 +372,14 @@ impl Member {
         if let Some(time) = self.time(now).filter(|_| self.has_roster_of(warning)) {
             self.warning = self.warning.filter(|it| it.0 == warning).or(Some((warning, time.window())));
             self.tell_coordinators(&MemberMessage::Warned(warning), out);
+        }
+    }
+
+    fn tell_clock(&mut self, now: Mono, out: &mut Outbox) {
+        let Some(map) = self.map().cloned() else { return };
+        self.next_telling = now + TELLS_CLOCK;
+        for &node in map.nodes.keys().filter(|node| node.role != Role::Coordinator && **node != self.me) {
+            out.send(node, Message::Member(MemberMessage::AskTime { boot: self.boot, sent: now }));
         }
     }
 

@@ -37,6 +37,10 @@ impl ClusterTime {
         self.0 / 1000
     }
 
+    pub const fn minus(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_micros() as u64))
+    }
+
     pub const fn window(self) -> Window {
         Window::of_ms(self.ms())
     }

@@ -301,6 +301,17 @@ impl Plan {
         Self::overlapping(seed * LONG_ONE_IN).with_only(&mut SmallRng::seed_from_u64(seed), cuts.collect())
     }
 
+    /// The node restarts while its messages to or from the other servers are delayed, and nothing else goes wrong.
+    pub fn lopsided_start(seed: u64, node: NodeId, ways: Ways, delay: Micros) -> Self {
+        let plan = Self::overlapping(seed * LONG_ONE_IN);
+        let (start, one) = (plan.healed - FAULTY_FOR, Some(Party::Node(node)));
+        let cuts =
+            Role::ALL.into_iter().flat_map(|role| ways.cuts(one, Some(Party::Role(role)), Some(delay)));
+        let mut faults = Vec::from_iter(cuts.map(|cut| (start..plan.healed, cut)));
+        faults.push((start..start + 100 * MS, Fault::PowerCut(node, Damage::Intact)));
+        Self { faults, ..plan }
+    }
+
     fn with_only(self, rng: &mut SmallRng, faults: Vec<Fault>) -> Self {
         let from = (self.healed - FAULTY_FOR + rng.random_range(0..SECOND)).next_multiple_of(STEP);
         let during = from..from + rng.random_range(2 * SECOND..5 * SECOND);

@@ -8,7 +8,7 @@ use nordlicht_api::reply::{self, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
 use nordlicht_core::message::member::{GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
-use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Placement, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::cluster::currency::moved_from;
@@ -26,7 +26,7 @@ pub struct Copies {
     /// The last time at which its map and catalogue are known to have been the newest.
     pub(crate) current_at: ClusterTime,
     /// Until this time, no pair that its map doesn't name has acked anything.
-    pub(crate) unmoved_until: ClusterTime,
+    pub(crate) unmoved_until: Mono,
     /// The reports of the gateways whose copies count: they run, and the catalogue has checked their disks as they are.
     present: BTreeMap<u16, Arc<Report>>,
     /// It is asked for each feeder, and looks at each gateway.
@@ -46,7 +46,7 @@ impl Copies {
             map,
             replica,
             current_at: ClusterTime(0),
-            unmoved_until: ClusterTime(0),
+            unmoved_until: Mono(0),
             present: reports.collect(),
             is_behind: OnceLock::new(),
             agreed: OnceLock::new(),

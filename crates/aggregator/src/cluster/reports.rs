@@ -10,7 +10,8 @@ use nordlicht_core::folder::Wait;
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::time::TimeBounds;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::Window;
 
 use crate::cluster::copies::Copies;
@@ -26,7 +27,7 @@ const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
 const FRESH_COPIES: Duration = Duration::from_secs(1);
 
 /// A gateway reports four times a second, so it has missed one by then.
-const UNHEARD_AFTER_MS: u64 = 600;
+const UNHEARD_AFTER: Duration = Duration::from_millis(600);
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
@@ -35,6 +36,8 @@ pub struct Cluster {
     pub reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
     /// Those with a gateway's part, which has no counters.
     pub gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
+    /// The earliest that each node can have made its last report. Of a gateway's, only those in `gateways` count.
+    pub made: BTreeMap<NodeId, Mono>,
     pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     /// Why the leader gives these nodes no map, and when it last said so.
     pub waits: BTreeMap<NodeId, (Mono, Wait)>,
@@ -47,7 +50,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
+    pub fn on_report(&mut self, (now, made): (Mono, Mono), from: NodeId, report: Report) {
+        if report.gateway.is_some() == (from.role == Role::Gateway) {
+            self.made.insert(from, made);
+        }
         let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
         kind.insert(from, (now, Arc::new(report)));
     }
@@ -102,38 +108,39 @@ impl Cluster {
         self.catalogue.catalogue()
     }
 
-    pub fn copies(&self, now: Mono, map: &Arc<ClusterMap>) -> Copies {
+    pub fn copies(&self, (now, time): (Mono, TimeBounds), map: &Arc<ClusterMap>) -> Copies {
         let running = map.with_role(Role::Gateway).filter(|(_, info)| info.state != NodeState::Down);
         let reports = running.filter_map(|(node, _)| {
             let (heard, report) = self.gateways.get(&node)?;
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
         let mut copies = Copies::new(map.clone(), self.catalogue.clone(), reports);
-        (copies.current_at, copies.unmoved_until) = (self.currency.at(), self.unmoved_until(map));
+        (copies.current_at, copies.unmoved_until) =
+            (self.currency.at(), self.unmoved_until(map, (now, time)));
         copies
     }
 
     /// See [`moved_from`]. It goes by all gateways' reports, since a feeder may have gone to any.
-    pub fn moved_from(&self, map: &ClusterMap, time: ClusterTime) -> Window {
+    pub fn moved_from(&self, map: &ClusterMap, (now, time): (Mono, TimeBounds)) -> Window {
         let is_heard = |gateway| {
-            let report = self.gateways.get(&Role::Gateway.node(gateway)).and_then(|it| it.1.gateway.as_ref());
-            report.is_some_and(|it| {
-                it.map_version <= map.version && time.ms() < it.time.ms() + UNHEARD_AFTER_MS
-            })
+            self.had_no_newer_map_at(Role::Gateway.node(gateway), map)
+                .is_some_and(|at| now.since(at) < UNHEARD_AFTER)
         };
-        moved_from(map, self.currency.at().window()..time.window(), is_heard).unwrap_or(Window::NEVER)
+        moved_from(map, self.currency.at().window()..time.latest.window(), is_heard).unwrap_or(Window::NEVER)
     }
 
     /// Until this time, no pair that the map doesn't name has acked anything. Either the coordinators had no newer map
     /// then, or at most one gateway had.
-    pub fn unmoved_until(&self, map: &ClusterMap) -> ClusterTime {
-        let had_no_newer_map_at = |(gateway, _)| {
-            let report = self.gateways.get(&gateway).and_then(|it| it.1.gateway.as_ref());
-            report.filter(|it| it.map_version <= map.version).map_or(ClusterTime(0), |it| it.time)
-        };
-        let mut times = Vec::from_iter(map.with_role(Role::Gateway).map(had_no_newer_map_at));
+    pub fn unmoved_until(&self, map: &ClusterMap, (now, time): (Mono, TimeBounds)) -> Mono {
+        let each = map.with_role(Role::Gateway).map(|(gateway, _)| self.had_no_newer_map_at(gateway, map));
+        let mut times = Vec::from_iter(each.map(Option::unwrap_or_default));
         times.sort_unstable();
-        self.currency.at().max(times.get(1).copied().unwrap_or(ClusterTime(u64::MAX)))
+        time.no_later_than(self.currency.at(), now).max(times.get(1).copied().unwrap_or(Mono(u64::MAX)))
+    }
+
+    fn had_no_newer_map_at(&self, gateway: NodeId, map: &ClusterMap) -> Option<Mono> {
+        let report = self.gateways.get(&gateway)?.1.gateway.as_ref()?;
+        self.made.get(&gateway).copied().filter(|_| report.map_version <= map.version)
     }
 
     pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {
@@ -144,6 +151,7 @@ impl Cluster {
     pub fn forget_strangers(&mut self, map: &ClusterMap) {
         self.reports.retain(|node, _| map.nodes.contains_key(node));
         self.gateways.retain(|node, _| map.nodes.contains_key(node));
+        self.made.retain(|node, _| map.nodes.contains_key(node));
         self.overviews.retain(|node, _| map.nodes.contains_key(node));
     }
 }
@@ -152,7 +160,7 @@ impl Cluster {
 mod tests {
     use nordlicht_core::message::lease::Voters;
     use nordlicht_core::message::member::GatewayReport;
-    use nordlicht_core::{NodeInfo, Settings};
+    use nordlicht_core::{ClusterTime, NodeInfo, Settings};
     use nordlicht_wire::HORIZON_WINDOWS;
 
     use super::*;
@@ -173,12 +181,12 @@ mod tests {
             for (index, (time, map_version)) in (0..).zip([(now, 1), others, others]) {
                 let gateway = Some(GatewayReport { time, map_version, ..GatewayReport::default() });
                 cluster.on_report(
-                    Mono(0),
+                    (Mono(now.0), Mono(time.0)),
                     Role::Gateway.node(index),
                     Report { gateway, ..Report::default() },
                 );
             }
-            cluster.moved_from(&map, now)
+            cluster.moved_from(&map, (Mono(now.0), TimeBounds { earliest: now, latest: now }))
         };
         assert_eq!([moved_from(now, (cut, 1)), moved_from(cut, (now, 1))], [Window::NEVER; 2]);
         let with_backlogs = cut.window().minus(HORIZON_WINDOWS);

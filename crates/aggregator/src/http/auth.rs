@@ -7,8 +7,8 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use nordlicht_api::request::TOKEN_TIME;
-use nordlicht_core::ClusterTime;
 use nordlicht_core::token::{Token, TokenError, TokenRole};
+use nordlicht_core::{ClusterTime, Mono};
 
 use super::connection::Connection;
 use super::precedence::Precedence;
@@ -71,17 +71,15 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         };
         api.admission.admit(token.id, room).await?;
         if shows_settings(request.uri.path()) && request.method.is_safe() {
-            let asked = api.view()?.time_at(read);
             _ = api
                 .views
                 .clone()
-                .wait_for(|it| !it.as_ref().is_some_and(|it| it.awaits_word_of_settings(asked)))
+                .wait_for(|it| !it.as_ref().is_some_and(|it| it.awaits_word_of_settings(read)))
                 .await;
         }
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
-        let now = api.node.now();
-        let arrived = view.time_at(now).0.saturating_sub((waited + now.since(read)).as_micros() as u64);
-        let mut precedence = Precedence::of(&request.headers, ClusterTime(arrived))?;
+        let arrived = view.time_at(Mono(read.0.saturating_sub(waited.as_micros() as u64)));
+        let mut precedence = Precedence::of(&request.headers, arrived)?;
         // No preview refuses an emergency stop.
         precedence.previewed.take_if(|_| is_stop);
         let force = request.extensions.get::<Forced>().is_some();
@@ -111,7 +109,7 @@ fn shows_settings(path: &str) -> bool {
 impl Api {
     /// The time by which tokens expire.
     fn token_time(&self, view: &View) -> ClusterTime {
-        let time = view.time_at(self.node.now());
+        let time = view.time_at(self.node.now()).latest;
         if view.is_tentative { time.max(ClusterTime(self.node.wall().0)) } else { time }
     }
 

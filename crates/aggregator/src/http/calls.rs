@@ -269,7 +269,7 @@ impl<const ROLE: usize> Caller<ROLE> {
         request: &Request,
         (view, seen): (&View, u64),
     ) -> Option<Result<Reply, Refusal>> {
-        let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
+        let until = ClusterTime(view.bounds.earliest.0 + ORDER_LIFE.as_micros() as u64);
         let held = match request {
             Request::Order(Order::EmergencyStop { stop: true }) => {
                 self.precedence.seen.map_or(0, |_| Precondition::SEEN_BY_SENDER)

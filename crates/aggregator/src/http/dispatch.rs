@@ -70,7 +70,7 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Outco
             .map(|free_w| (free_w, capacity))))
     };
     // Another aggregator may just have taken an order, and the coordinators don't know the reserve that it leaves.
-    let arrived = caller.precedence.arrived;
+    let arrived = caller.precedence.arrived.latest;
     caller.see(|view| caller.is_current(view)).await;
     let view = caller.api.view()?;
     let mut checked = check(&view).await?;

@@ -169,7 +169,7 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
 async fn stamp(State(api): State<Arc<Api>>, mut response: Response) -> Response {
     response.headers_mut().insert(ANSWERED_BY, api.name.clone());
     if let Ok(view) = api.view() {
-        response.headers_mut().insert(CLUSTER_TIME, view.time_at(api.node.now()).ms().into());
+        response.headers_mut().insert(CLUSTER_TIME, view.time_at(api.node.now()).earliest.ms().into());
         response.headers_mut().insert(MAP_VERSION, view.map.version.into());
     }
     response

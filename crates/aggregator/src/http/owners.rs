@@ -40,7 +40,10 @@ pub async fn ask(
 ) -> BTreeMap<RegionId, Answer> {
     let regions = selection.regions.keys();
     let mut all = BTreeMap::from_iter(regions.map(|it| (*it, begin(api, view, *it, &question))));
-    let (mut wait, began) = (Wait::new(&question, view.time_at(api.node.now())), Instant::now());
+    let (mut wait, began) = (
+        Wait::new(&question, ClusterTime(view.time.0 + api.node.now().since(view.now).as_micros() as u64)),
+        Instant::now(),
+    );
     let wanted = |region: RegionId, owner: u16| {
         let oldest = if owner == view.me.index { 0 } else { view.time.0.saturating_sub(OLDER_US) };
         let not_before = with_sources(api, view, region, |it| it.not_before(owner)).max(ClusterTime(oldest));

@@ -163,7 +163,7 @@ async fn answer<T: Send + 'static>(
     then: impl FnOnce(Parts) -> T + Send + 'static,
 ) -> T {
     let (mut views, lane) = (api.views.clone(), lane(&query));
-    let asked = views.borrow().as_ref().map(|view| view.time_at(api.node.now())).unwrap_or_default();
+    let asked = api.node.now();
     let is_due = |view: &View| {
         let mut served = query.regions.iter().filter_map(|it| Some((view.served(it.region)?, it)));
         served.all(|(view, it)| query.question.is_due(view, it) && !query.question.awaits_acks(view, asked))

@@ -4,6 +4,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use nordlicht_api::request::{GIVEN_AT, IF_UNCHANGED};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Date, LOG_FORMAT, Order, Refusal, Request};
+use nordlicht_core::time::TimeBounds;
 
 use super::Failure;
 use super::auth::Caller;
@@ -19,11 +20,11 @@ pub struct Precedence {
     /// An order is refused if one of its regions has had any other since this map version.
     pub previewed: Option<u64>,
     /// When the request reached this machine.
-    pub arrived: ClusterTime,
+    pub arrived: TimeBounds,
 }
 
 impl Precedence {
-    pub fn of(headers: &HeaderMap, arrived: ClusterTime) -> Result<Self, Failure> {
+    pub fn of(headers: &HeaderMap, arrived: TimeBounds) -> Result<Self, Failure> {
         // A blank one, as from a variable that was never set, would make each repeated order a retry.
         let is_blank = |key: &[u8]| key.iter().all(|byte| b"\"' \t".contains(byte));
         let key = headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
@@ -37,10 +38,10 @@ impl Precedence {
     }
 
     /// None if the version alone gives the order its place.
-    pub fn date(&self, now: ClusterTime) -> Option<Date> {
-        match self.given.filter(|given| *given <= now) {
+    pub fn date(&self, now: TimeBounds) -> Option<Date> {
+        match self.given.filter(|given| *given <= now.latest) {
             Some(given) => Some(Date::Named(given)),
-            None => self.seen.is_none().then_some(Date::Arrival(self.arrived)),
+            None => self.seen.is_none().then_some(Date::Arrival(self.arrived.earliest)),
         }
     }
 }
@@ -68,8 +69,9 @@ impl<const ROLE: usize> Caller<ROLE> {
             ));
         }
         // Another aggregator may have told the caller of a version or a time that is a moment ahead of this one.
-        let is_past =
-            |view: &View| seen <= Some(view.map.version) && given <= Some(view.time_at(self.api.node.now()));
+        let is_past = |view: &View| {
+            seen <= Some(view.map.version) && given <= Some(view.time_at(self.api.node.now()).latest)
+        };
         self.see(is_past).await;
         match self.api.view()? {
             view if is_past(&view) => Ok(Ok(())),
@@ -96,7 +98,7 @@ impl<const ROLE: usize> Caller<ROLE> {
 
     /// Whether the view has every order that had succeeded when the request arrived.
     pub fn is_current(&self, view: &View) -> bool {
-        view.copies.current_at >= self.precedence.arrived
+        view.copies.current_at >= self.precedence.arrived.latest
     }
 }
 

@@ -167,9 +167,10 @@ async fn readings(
 
 /// Waits for word that no pair which the map doesn't name had acked readings of `windows` when the request came.
 async fn await_placements(caller: &Analyst, windows: &Range<Window>) -> bool {
-    let asked = caller.view.time_at(caller.api.node.now());
-    let is_unmoved =
-        |view: &View| windows.end <= open_from(asked.window()) || view.copies.unmoved_until >= asked;
+    let asked = caller.api.node.now();
+    let is_unmoved = |view: &View| {
+        windows.end <= open_from(caller.view.time.window()) || view.copies.unmoved_until >= asked
+    };
     caller.see(|view| is_unmoved(view) || view.copies.may_have_moved(windows, view.time)).await;
     caller.api.view().is_ok_and(|view| is_unmoved(&view))
 }

@@ -42,6 +42,8 @@ pub struct Head {
     pub boot: u64,
     pub seq: u64,
     pub refilled: u64,
+    /// The earliest that the gateway can have sent it.
+    pub made: Mono,
 }
 
 struct Refill {
@@ -55,7 +57,9 @@ struct Refill {
 pub struct Feed {
     /// The boot and number of the newest `Publish`.
     newest: Option<(u64, u64)>,
-    /// When the gateway sent it.
+    /// The earliest that the gateway can have sent it.
+    made: Mono,
+    /// The same for the newest word by placements that this aggregator has.
     heard: Mono,
     watermark: Option<Watermark>,
     /// The last time at which nothing was missing.
@@ -75,6 +79,7 @@ impl Feed {
     pub fn new(last_id: u64) -> Self {
         Self {
             newest: None,
+            made: Mono(0),
             heard: Mono(0),
             watermark: None,
             whole_at: Window(0),
@@ -91,7 +96,7 @@ impl Feed {
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost.
-    pub fn on_publish(&mut self, window: Window, Head { boot, seq, refilled }: Head) -> bool {
+    pub fn on_publish(&mut self, window: Window, Head { boot, seq, refilled, .. }: Head) -> bool {
         if self.newest.is_some_and(|newest| newest.0 == boot && seq <= newest.1) {
             return false;
         }
@@ -119,12 +124,11 @@ impl Feed {
 
     /// A message speaks for the time when it was sent, and not for owners that only a newer map names. The map of the one
     /// before may have come since, so a run of moves is no silence.
-    pub fn hear(&mut self, now: Mono, time: ClusterTime, epoch: u64, watermark: Watermark) {
-        for word in self.watermark.iter().chain([&watermark]).filter(|it| it.epoch <= epoch) {
-            let age_us = time.0.saturating_sub(word.time.0);
-            self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
-        }
-        self.watermark = Some(watermark);
+    pub fn hear(&mut self, made: Mono, epoch: u64, watermark: Watermark) {
+        let words = self.watermark.iter().zip([self.made]).chain([(&watermark, made)]);
+        self.heard =
+            words.filter(|(word, _)| word.epoch <= epoch).fold(self.heard, |heard, it| heard.max(it.1));
+        (self.made, self.watermark) = (made, Some(watermark));
     }
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.

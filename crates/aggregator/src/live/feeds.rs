@@ -225,7 +225,9 @@ impl Feeds {
         if !all_kept {
             feed.lose(window);
         }
-        feed.hear(now, time, epoch, watermark);
+        // The gateway's clock may be ahead.
+        watermark.time = watermark.time.min(time.minus(now.since(head.made)));
+        feed.hear(head.made, epoch, watermark);
 
         for stray in &strays {
             debts.entry(stray.feeder).or_default().on_stray([stray.sender, gateway], stray.newest);
@@ -375,7 +377,7 @@ mod tests {
 
     impl Bench {
         fn new() -> Self {
-            let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+            let heads = [Head { boot: 1, seq: 0, refilled: 0, made: Mono(0) }; 3];
             let feeds = Feeds::new(1, [0].into(), map(1, 0), START.window());
             Self {
                 feeds,
@@ -403,7 +405,7 @@ mod tests {
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let epoch = if gateway == 0 && !self.has_every_map { 1 } else { self.feeds.placed.epoch };
                     let watermark = Watermark { time, epoch, ..self.said[usize::from(gateway)].clone() };
-                    head.seq += 1;
+                    (head.seq, head.made) = (head.seq + 1, self.now);
                     self.feeds.on_publish((self.now, time), gateway, *head, watermark, true);
                     let (version, tenures) = (self.feeds.map.version, vec![self.tenures.clone()].into());
                     let catalogue = Catalogue { version, tenures, ..Catalogue::default() };
@@ -538,7 +540,7 @@ mod tests {
             let time = ClusterTime(START.0 + bench.now.0);
             assert_eq!(bench.is_stale(bench.window().minus(2)), tick > 1);
             for (gateway, head) in (0..).zip(&mut bench.heads) {
-                head.seq += 1;
+                (head.seq, head.made) = (head.seq + 1, bench.now);
                 let watermark = Watermark { time, epoch: 2, ..Watermark::default() };
                 bench.feeds.on_publish((bench.now, time), gateway, *head, watermark, true);
             }

@@ -48,7 +48,7 @@ pub struct OwnedRegion {
     /// From this window on, a map that has yet to arrive may have moved any feeder to gateways that aren't heard.
     pub moved_from: Window,
     /// No such pair had acked anything by this time.
-    pub unmoved_until: ClusterTime,
+    pub unmoved_until: Mono,
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
@@ -78,7 +78,7 @@ impl OwnedRegion {
             known_from,
             strays_from,
             moved_from: Window::NEVER,
-            unmoved_until: ClusterTime(0),
+            unmoved_until: Mono(0),
             current,
             newest,
             standing,
@@ -228,9 +228,9 @@ impl OwnedRegion {
     }
 
     /// The streams speak only for the pairs that the map names. Any other pair may be acking a backlog of any window.
-    fn acks_counted_to(&self, now: Mono, time: ClusterTime) -> ClusterTime {
+    fn acks_counted_to(&self, now: Mono, time: ClusterTime) -> Mono {
         let unmarked_us = self.feeds.unmarked_for(now, time.window()).as_micros() as u64;
-        let by_streams = ClusterTime(time.0.saturating_sub(unmarked_us));
+        let by_streams = Mono(now.0.saturating_sub(unmarked_us));
         let is_all_marked = self.moved_from <= time.window().minus(HORIZON_WINDOWS);
         if is_all_marked { by_streams } else { by_streams.min(self.unmoved_until) }
     }

@@ -9,7 +9,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, MarkedLoad, StaleCause, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::message::control::Standing;
-use nordlicht_core::{ClusterMap, ClusterTime, Roster, Settings, Totals, lock};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, Roster, Settings, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,7 @@ pub struct RegionView {
     pub(crate) recent_headroom: RecentHeadroom,
     pub(crate) loads: LastLoads,
     /// A window that is not stale has every reading that was acked before this time.
-    pub acks_counted_to: ClusterTime,
+    pub acks_counted_to: Mono,
     pub(crate) cache: Cache,
 }
 

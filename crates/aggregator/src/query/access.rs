@@ -45,10 +45,10 @@ pub enum Spread {
 }
 
 impl Access {
-    /// A report counts from when it was made, however long it has queued.
+    /// A report counts from when it was `made`, however long it has queued.
     pub fn on_report(
         &mut self,
-        (now, time): (Mono, ClusterTime),
+        (made, time): (Mono, ClusterTime),
         (me, from): (NodeId, NodeId),
         report: &Report,
         map: &ClusterMap,
@@ -59,7 +59,7 @@ impl Access {
         if made_ms > time.ms() + AHEAD_MS || report.has_gone_back || !ours.has_all_of(report.settings) {
             return;
         }
-        self.agreed.insert(from, Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000)));
+        self.agreed.insert(from, made);
         self.is_anchored = self.is_anchored || self.by_majority(me, map).is_some();
         match report.knows_revocations {
             Some(true) => _ = self.anchored.insert(from),

@@ -18,7 +18,7 @@ impl View {
             return Some("this aggregator is cut off".to_owned());
         }
         // If all have lost the coordinators together, the others have said so before this ends.
-        let was_in_touch = self.time.0 <= self.copies.current_at.0 + FRESH.as_micros() as u64;
+        let was_in_touch = self.bounds.since(self.copies.current_at) <= FRESH;
         if self.takes_orders() || was_in_touch && !self.is_down() {
             return None;
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, WindowPage};
-use nordlicht_core::{ClusterTime, lock};
+use nordlicht_core::{ClusterTime, Mono, lock};
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
@@ -135,8 +135,8 @@ impl Question {
 
     /// Whether it is for a time range to which the gateways may have acked readings before `asked` that this view has
     /// neither counted nor marked as lacking. No ack waits for an aggregator, so the question does.
-    pub fn awaits_acks(&self, view: &RegionView, asked: ClusterTime) -> bool {
-        matches!(self, Self::Windows { range, .. } if range.end > open_from(asked.window()))
+    pub fn awaits_acks(&self, view: &RegionView, asked: Mono) -> bool {
+        matches!(self, Self::Windows { range, .. } if range.end > open_from(view.time.window()))
             && view.acks_counted_to < asked
     }
 

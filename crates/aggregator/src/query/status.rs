@@ -12,7 +12,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Held, Report};
 use nordlicht_core::message::recovery::ROSTER_IS_FOREIGN;
 use nordlicht_core::settings::Dispatch;
-use nordlicht_core::{ClusterTime, NodeId, NodeState, Placement, Role};
+use nordlicht_core::{Mono, NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::cluster::copies::Copies;
@@ -53,24 +53,22 @@ impl View {
     }
 
     /// Whether the word that it goes by is late for a request of that time, and yet it has no [doubt](Self::doubts_settings) to show.
-    pub fn awaits_word_of_settings(&self, asked: ClusterTime) -> bool {
+    pub fn awaits_word_of_settings(&self, asked: Mono) -> bool {
         // An order succeeds once most of them have applied it, so it takes no leader to tell.
         let vouched = self.cluster.currency.voters.half(|voter| {
             let (_, overview) = self.cluster.overviews.get(&Role::Coordinator.node(voter))?;
             (overview.map_version <= self.map.version).then_some(overview.time)
         });
-        let is_late = |word: ClusterTime| asked.0 >= word.0 + LATE_WORD_US;
+        let is_late = |word: &Mono| asked.0 >= word.0 + LATE_WORD_US;
         let mut controllers =
-            self.map.with_role(Role::Controller).filter_map(|(it, _)| self.cluster.reports.get(&it));
-        let reported =
-            |heard| ClusterTime(self.time.0.saturating_sub(self.now.since(heard).as_micros() as u64));
-        is_late(vouched.unwrap_or_default().max(self.copies.current_at))
-            && (self.hears_coordinators() || controllers.any(|(heard, _)| is_late(reported(*heard))))
+            self.map.with_role(Role::Controller).filter_map(|(it, _)| self.cluster.made.get(&it));
+        is_late(&self.bounds.no_later_than(vouched.unwrap_or_default().max(self.copies.current_at), self.now))
+            && (self.hears_coordinators() || controllers.any(is_late))
             && !self.doubts_settings()
     }
 
     fn hears_coordinators(&self) -> bool {
-        self.time.0 <= self.copies.current_at.0 + FRESH.as_micros() as u64
+        self.bounds.since(self.copies.current_at) <= FRESH
     }
 
     /// Every coordinator, with the leader first and the silent ones last.

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, StaleCause};
+use nordlicht_core::time::TimeBounds;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{LiveBatch, RegionId, Window};
 
@@ -18,7 +19,9 @@ use crate::window::layout::Layout;
 pub struct View {
     pub me: NodeId,
     pub(crate) now: Mono,
+    /// By this node's clock. Compare another node's time with `bounds`.
     pub time: ClusterTime,
+    pub(crate) bounds: TimeBounds,
     pub map: Arc<ClusterMap>,
     pub(crate) roster: Arc<Roster>,
     /// From this window on it may have missed an enrolment. [`Window::NEVER`] if it hasn't.
@@ -66,8 +69,8 @@ impl Selection {
 
 impl View {
     /// Cluster time at `now`, which may be long after the snapshot.
-    pub fn time_at(&self, now: Mono) -> ClusterTime {
-        ClusterTime(self.time.0 + now.since(self.now).as_micros() as u64)
+    pub fn time_at(&self, now: Mono) -> TimeBounds {
+        self.bounds.moved(self.now, now)
     }
 
     pub fn region_count(&self) -> RegionId {

@@ -118,7 +118,7 @@ fn a_request_waits_until_the_doubt_shows_though_the_controllers_were_heard_last(
     world.run_s(0.5);
     for _ in 0..30 {
         let view = world.view(0);
-        assert_ne!(view.awaits_word_of_settings(view.time), view.doubts_settings());
+        assert_ne!(view.awaits_word_of_settings(world.now), view.doubts_settings());
         world.run_s(0.1);
     }
     assert!(world.view(0).doubts_settings());

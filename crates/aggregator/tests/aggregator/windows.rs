@@ -12,7 +12,7 @@ use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, MemberMessage, Reached, Report};
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
-use nordlicht_core::{ClusterTime, Message, NodeInfo, Role, Roster, Totals};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeInfo, Role, Roster, Totals};
 
 use crate::world::{SIZES, World};
 
@@ -221,7 +221,7 @@ fn only_gateways_publish() {
     let time = ClusterTime(world.window().start_ms() * 1_000);
     let watermark = Watermark { time, epoch: 1, ..Watermark::default() };
     let regions = vec![RegionWindows { region: 0, seq: 1, refilled: 0, windows, watermark }];
-    let publish = WindowsMessage::Publish(Publish { boot: 0, regions });
+    let publish = WindowsMessage::Publish(Publish { boot: 0, regions, made: Default::default() });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }
@@ -400,7 +400,7 @@ fn a_question_about_a_time_range_waits_until_what_was_acked_before_it_is_counted
         let mut world = World::after(2.0);
         world.reporting[0] = 0;
         world.run_s(20.0);
-        let (asked, range) = (ClusterTime(world.view(0).time.0 + 1), World::span(10, 11));
+        let (asked, range) = (Mono(world.now.0 + 1), World::span(10, 11));
         world.cuts = cuts;
         world.publish(0, range.start, 7);
         let question =
@@ -420,7 +420,7 @@ fn a_question_about_a_time_range_waits_until_what_was_acked_before_it_is_counted
 fn such_a_question_also_waits_for_as_long_as_a_gateway_may_withhold_totals_without_a_word() {
     let mut world = World::after(20.0);
     world.compared = false;
-    let (asked, range) = (world.view(0).time, World::span(10, 11));
+    let (asked, range) = (world.now, World::span(10, 11));
     let question = Question::Windows { step: Step::Window, range, now: world.window(), rows: 9 };
     let awaits = [0.9, 0.1].map(|seconds| {
         world.run_s(seconds);

@@ -15,11 +15,13 @@ use nordlicht_controller::{Logbook, LogbookFiles};
 use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, Edit, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
+use nordlicht_core::member::Made;
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Standing};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report, RosterHeld};
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::message::query::{QueryMessage, Recount};
 use nordlicht_core::message::sealed::SealedMessage;
@@ -39,6 +41,7 @@ pub struct Replica {
     pub store: Arc<HistoryStore>,
     pub writer: HistoryWriter,
     subscriptions: Subscriptions,
+    boot: u64,
 }
 
 #[derive(Default)]
@@ -246,8 +249,13 @@ impl World {
         let me = Role::Aggregator.node(index as u16);
         let aggregator = Aggregator::new(me, vec![Role::Coordinator.node(0)], self.boots);
         let writer = HistoryWriter::new(store.clone(), self.retention, self.boots);
-        self.replicas[index] =
-            Some(Replica { aggregator, store, writer, subscriptions: Subscriptions::default() });
+        self.replicas[index] = Some(Replica {
+            aggregator,
+            store,
+            writer,
+            subscriptions: Subscriptions::default(),
+            boot: self.boots,
+        });
     }
 
     pub fn replica(&mut self, index: usize) -> &mut Replica {
@@ -518,9 +526,12 @@ impl World {
         });
         let mut report = Report { gateway: own, ..Report::default() };
         report.roster = Some(RosterHeld { version: self.gateways_roster, window: self.window() });
-        let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish(Publish { boot: 0, regions });
+            let by_receiver = self.replicas[index].as_ref().map(|replica| (replica.boot, self.now));
+            let made = Trailer(Some(Made { earliest: time, by_receiver }));
+            let publish = WindowsMessage::Publish(Publish { boot: 0, regions, made });
+            report.reached.made = Trailer(Some(Made { earliest: time, by_receiver }));
+            let report = MemberMessage::Report(report);
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

@@ -293,7 +293,9 @@ impl<B: Background> Coordinator<B> {
                 let parting_relays =
                     self.cluster().map_or_else(Vec::new, |it| self.partings.running(now, &it.map));
                 let (is_current, recovery) = (self.is_current(now), self.recovery_progress());
-                let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
+                // An order that was decided before this one must not pass for a later one.
+                let latest = self.timekeeper.bounds(now).map(|time| time.latest);
+                let context = latest.filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
                     token_time: self.timekeeper.likely_time(now).unwrap_or(time),
@@ -358,6 +360,11 @@ impl<B: Background> Coordinator<B> {
 
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
         self.timekeeper.time(now)
+    }
+
+    /// The date for what it vouches for.
+    pub fn earliest_time(&self, now: Mono) -> Option<ClusterTime> {
+        Some(self.timekeeper.bounds(now)?.earliest)
     }
 
     /// Whether it has a time that may be far behind, since no device has been heard after a blackout.
@@ -582,7 +589,7 @@ impl<B: Background> Coordinator<B> {
             time: self.overview.1.time,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
-            overview.time = time;
+            overview.time = self.earliest_time(now).unwrap_or(time);
             let map = (cluster.map.version, self.state.controllers_mapped_from(time));
             let promises = self.promised.tell(now, time, &self.state.epochs.voters, map);
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nordlicht_wire::drift;
 
+use crate::time::TimeBounds;
 use crate::{ClusterTime, Mono};
 
 /// A coordinator that has been silent for longer has no say.
@@ -43,6 +44,8 @@ pub struct Clock {
     sources: BTreeMap<u16, Bounds>,
     /// From a quick round trip to another node. It picks a place within the sources' bounds, and none outside.
     peer: Option<Bounds>,
+    /// The median of the sources, when the last of them was heard.
+    proven: Option<Bounds>,
     is_vague: bool,
     is_falling_back: bool,
     offset: Option<i64>,
@@ -59,6 +62,14 @@ pub struct Clock {
 impl Clock {
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
         Some(ClusterTime(now.0.wrapping_add_signed(self.offset?)).max(self.floor))
+    }
+
+    /// They always hold [`Self::time`], and widen while no coordinator is heard.
+    pub fn bounds(&self, now: Mono) -> Option<TimeBounds> {
+        let (time, proven) = (self.time(now)?, self.proven.map(|proven| proven.aged(now)));
+        let at = |offset| ClusterTime(now.0.wrapping_add_signed(offset));
+        let (low, high) = proven.map_or((time, time), |proven| (at(proven.low), at(proven.high)));
+        Some(TimeBounds { earliest: low.min(time), latest: high.max(time) })
     }
 
     /// None while the time is tentative.
@@ -96,8 +107,10 @@ impl Clock {
         }
     }
 
-    /// Moves a sure clock by a few microseconds. Going back, it stands still for as long.
+    /// Moves a coordinator's sure clock by a few microseconds. Going back, it stands still for as long.
     pub fn slew(&mut self, now: Mono, by_us: i64) {
+        // A coordinator that hears no other is its own median.
+        self.proven.take_if(|proven| now.since(proven.at) >= SOURCE_LIFE);
         if let Some(time) = self.sure_time(now).filter(|_| by_us != 0) {
             (self.floor, self.offset) = (time, self.offset.map(|offset| offset + by_us));
         }
@@ -133,8 +146,9 @@ impl Clock {
             (Some(_), false) => {
                 let (now, successor) = (trip.end, self.successor.get_or_insert_default());
                 successor.follow(source, trip, time, false, None);
-                if let Some(time) = successor.time(now) {
+                if let Some((time, proven)) = successor.time(now).zip(successor.proven) {
                     self.start(now, time);
+                    self.proven = Some(proven);
                 }
                 return;
             }
@@ -163,6 +177,7 @@ impl Clock {
             self.sources.insert(own, Bounds { low: offset, high: offset, at: now });
         }
         let Some((low, high)) = self.median(now) else { return };
+        self.proven = Some(Bounds { low, high, at: now });
         self.is_vague = high.saturating_sub(low) > VAGUE_US;
         let peer = self.peer.filter(|peer| self.is_vague && now.since(peer.at) < SOURCE_LIFE);
         let within = |bound: i64| bound.min(high).max(low);
@@ -278,6 +293,20 @@ mod tests {
         };
         assert_eq!([error_ms(450_000, 0, 0), error_ms(0, 450_000, 0)], [0, 0]);
         assert_eq!([error_ms(50_000, 0, 9_000_000), error_ms(500, 500, 9_000_000)], [50, 0]);
+    }
+
+    #[test]
+    fn the_bounds_of_a_lopsided_first_time_hold_the_true_time() {
+        for (up, down) in [(450_000, 0), (0, 450_000), (300, 200)] {
+            let mut clock = Clock::default();
+            for now in (1_000_000..4_000_000).step_by(100_000) {
+                let trip = Mono(now - up - down)..Mono(now);
+                clock.follow(0, trip, ClusterTime(START + now - down), false, None);
+            }
+            let TimeBounds { earliest, latest } = clock.bounds(Mono(4_000_000)).unwrap();
+            assert!((earliest.0..=latest.0).contains(&(START + 4_000_000)));
+            assert!(latest.0 - earliest.0 <= up + down + 1000);
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::folder::{FolderSeen, Verdict};
 use crate::map_update::{MapId, MapUpdate};
+use crate::member::Made;
 use crate::products::Amendment;
 use crate::safeguards::{Quorum, Safeguards};
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Settings, Witnesses};
@@ -75,6 +76,7 @@ pub enum MemberMessage {
         until: ClusterTime,
     },
     /// To a controller or relay, from a node whose round trips to the coordinators leave its time vague.
+    /// An aggregator sends it to every node but the coordinators, which then [date](Made) their messages by `sent`.
     AskTime {
         boot: u64,
         sent: Mono,
@@ -315,6 +317,8 @@ pub struct Reached {
     /// A controller fills only this.
     pub obstacles: Trailer<Obstacles>,
     pub confirmation: Trailer<Confirmation>,
+    /// The date of the whole report, which every node but a coordinator gives the aggregators. Release 0.6.0 sends none.
+    pub made: Trailer<Option<Made>>,
 }
 
 /// Whether a relay's devices have confirmed its welcomes, since its start.

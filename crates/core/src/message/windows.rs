@@ -6,6 +6,8 @@ use std::time::Duration;
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::packed::Trailer;
+use crate::member::Made;
 use crate::{ClusterTime, Totals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub enum WindowsMessage {
 pub struct Publish {
     pub boot: u64,
     pub regions: Vec<RegionWindows>,
+    /// A gateway of release 0.6.0 sends none.
+    pub made: Trailer<Option<Made>>,
 }
 
 /// A gap in `seq`, or a new boot, means that some were lost.
@@ -48,7 +52,7 @@ pub struct RegionWindows {
 /// How far a gateway's stream of a region is complete, with the message that carries this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
-    /// When it was sent.
+    /// When it was sent, by the gateway's reading of cluster time.
     pub time: ClusterTime,
     /// The latest epoch among the placements of the region's feeders, by the gateway's map. So two maps that differ only
     /// in orders, or in other regions, are the same to a stream.

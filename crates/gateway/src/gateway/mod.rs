@@ -377,7 +377,7 @@ impl Gateway {
         self.release_acks(now, out);
         if phase.is_some() {
             let watermark = self.watermark(now, time);
-            self.publisher.tick(&self.feeders, &watermark, out);
+            self.publisher.tick(&self.feeders, &watermark, |to| self.member.made(now, to), out);
         }
         // Without spare time, repairs get a page in each beat.
         self.fetch(now, 1, out);

@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::member::Made;
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, Window};
@@ -120,7 +122,13 @@ impl Publisher {
 
     /// The `watermark` is of all regions together.
     /// Call it ten times a second.
-    pub fn tick(&mut self, feeders: &Feeders, watermark: &Watermark, out: &mut Outbox) {
+    pub fn tick(
+        &mut self,
+        feeders: &Feeders,
+        watermark: &Watermark,
+        made: impl Fn(NodeId) -> Made,
+        out: &mut Outbox,
+    ) {
         self.share_out(watermark);
         for (id, subscriber) in &mut self.subscribers {
             let (mut regions, mut room) = (Vec::new(), REFILL_STEP);
@@ -138,10 +146,8 @@ impl Publisher {
                 }
             }
             if !regions.is_empty() {
-                out.send(
-                    *id,
-                    Message::Windows(WindowsMessage::Publish(Publish { boot: self.boot, regions })),
-                );
+                let publish = Publish { boot: self.boot, regions, made: Trailer(Some(made(*id))) };
+                out.send(*id, Message::Windows(WindowsMessage::Publish(publish)));
             }
         }
         self.regions.iter_mut().for_each(|region| region.fresh.clear());
@@ -222,7 +228,12 @@ mod tests {
         let mut tick = |regions, parting| {
             let (now, mut out) = (Mono(0), Outbox::default());
             publisher.on_message(now, aggregator, &WindowsMessage::Follow { regions, seen: None });
-            publisher.tick(&Feeders::default(), &Watermark { parting, ..Watermark::default() }, &mut out);
+            publisher.tick(
+                &Feeders::default(),
+                &Watermark { parting, ..Watermark::default() },
+                |_| Made::default(),
+                &mut out,
+            );
             let [(_, Message::Windows(WindowsMessage::Publish(sent)))] = &out.0[..] else {
                 panic!("{out:?}")
             };

@@ -74,7 +74,7 @@ impl World {
             let view = aggregator.view(server.now(now))?;
             shown(&view, |current| current.minus(windows)).into_iter().find_map(|(region, all)| {
                 let region = view.served(region)?;
-                let asked = now.saturating_sub(region.time.0 - region.acks_counted_to.0);
+                let asked = now.saturating_sub(server.now(now).0 - region.acks_counted_to.0);
                 all.into_iter()
                     .find(|it| !it.stale && it.revision < self.oracle.acked_by(asked, it.id, it.window()))
             })

@@ -145,7 +145,7 @@ impl World {
             for (region, all) in shown(&view, |current| current.minus(LOOK_BACK_WINDOWS - 1)) {
                 let region = view.served(region).expect("it is shown");
                 // This view answers the questions about time ranges that were asked by then.
-                let asked = now.saturating_sub(region.time.0 - region.acks_counted_to.0);
+                let asked = now.saturating_sub(server.now(now).0 - region.acks_counted_to.0);
                 for shown in all {
                     let least = self.told.least(server.id, &shown);
                     self.oracle.require(shown.stale || shown.revision >= least, now, || {

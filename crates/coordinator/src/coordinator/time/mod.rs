@@ -20,6 +20,7 @@ use std::time::Duration;
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Waiting;
+use nordlicht_core::time::TimeBounds;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role, WallTime};
 use nordlicht_raft::MARK_AHEAD_US;
@@ -144,6 +145,10 @@ impl Timekeeper {
 
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
         self.clock.time(now)
+    }
+
+    pub fn bounds(&self, now: Mono) -> Option<TimeBounds> {
+        self.clock.bounds(now)
     }
 
     /// Whether any coordinator had saved a mark when it started.
