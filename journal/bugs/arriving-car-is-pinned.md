@@ -6,8 +6,8 @@
 
 **Cause.** The first sample over the minimum became the baseline, and the limit then hid the rest.
 
-**Fix.** A car has no baseline while it has risen within two delays. Nor has solar power that starts.
+**Fix.** A car has no baseline while it has risen within two delays. Nor has solar power that starts. A car is also looked at anew once its charger's schedule has risen.
 
 **Test.** The case of this name.
 
-**Cost.** A car offers 10 s later. One that rests for longer on its way up is still held there.
+**Cost.** A car offers 10 s later. One that rests for longer on its way up, at over 6.8 A, is still held there.

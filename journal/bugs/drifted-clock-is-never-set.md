@@ -6,7 +6,7 @@
 
 **Cause.** The agent waited for heartbeats, which OCPP lets a busy charger skip.
 
-**Fix.** It triggers one when a minute has passed without, and every 10 s while dates are off.
+**Fix.** It triggers one when a minute has passed without, and every 10 s while dates are off. A charger that refuses that gets a `HeartbeatInterval` of 1 s, until its next heartbeat.
 
 **Test.** The case of this name.
 

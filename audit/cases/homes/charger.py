@@ -261,9 +261,9 @@ class Point(ChargePoint):
         return call_result.ChangeConfiguration(ConfigurationStatus(self.box.configure(key, value)))
 
     @on(Action.get_configuration)
-    def configuration(self, key: list[str]) -> call_result.GetConfiguration:
+    def configuration(self, key: list[str] | None = None) -> call_result.GetConfiguration:
         keys = self.box.keys | {"ChargeProfileMaxStackLevel": "8"}
-        shown: list[Any] = [{"key": it, "readonly": False, "value": keys[it]} for it in key]
+        shown: list[Any] = [{"key": it, "readonly": False, "value": keys[it]} for it in key or keys]
         return call_result.GetConfiguration(shown)
 
     @on(Action.trigger_message)
@@ -274,11 +274,13 @@ class Point(ChargePoint):
     @after(Action.trigger_message)
     async def triggered(self, requested_message: str, **_: object) -> None:
         with suppress(WebSocketException, TimeoutError):
-            if requested_message == "StatusNotification":
+            if not self.box.triggers(requested_message):
+                pass
+            elif requested_message == "StatusNotification":
                 self.said = ""
             elif requested_message == "Heartbeat":
                 await self.beat(call.Heartbeat())
-            elif self.box.triggers(requested_message):
+            else:
                 await self.send_values()
 
     @on(Action.set_charging_profile)

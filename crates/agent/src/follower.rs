@@ -184,6 +184,7 @@ impl Follower {
         let mut ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
         // Solar power may be held or cut, but nothing says that there is more of it.
         ratings.feed_w = ratings.feed_w.max(ratings.own_feed_w.min(-self.baseline.watts.unwrap_or(0.0)));
+        let spare_w = ratings.room_w();
         if ratings.only_caps {
             ratings.draw_w = self.baseline.watts.unwrap_or(0.0);
         }
@@ -202,8 +203,8 @@ impl Follower {
             })
         } else if self.baseline.watts.is_none() || self.previous.is_none() {
             Err("its baseline is not known yet")
-        } else if ratings.only_caps && ratings.draw_w <= -ratings.feed_w {
-            Err("it draws no more than its minimum current")
+        } else if ratings.only_caps && ratings.draw_w <= spare_w - ratings.feed_w {
+            Err("it draws hardly more than its minimum current")
         } else if is_beyond([-ratings.feed_w, ratings.draw_w]) {
             Err("its own power is beyond its ratings")
         } else if is_beyond(self.span_w(sample, &ratings)) {

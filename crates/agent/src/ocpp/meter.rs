@@ -50,7 +50,8 @@ pub struct Meter {
     /// The phases for which it has given a power, and whether one has come again, which shows that it has no more.
     phases: [bool; 3],
     has_come_round: bool,
-    taken_ms: Option<i64>,
+    /// The date and the power of the last measurement.
+    taken: Option<(i64, f64)>,
     /// The least and the most power that its currents have allowed of late, each with its date.
     allowed_w: VecDeque<(i64, [f64; 2])>,
 }
@@ -72,7 +73,15 @@ impl Meter {
         dated.sort_by_key(|(at_ms, _)| *at_ms);
         for (at_ms, values) in dated {
             let is_new = (at_ms - wall_ms).abs() <= DATED_MS;
-            for (is_power, place, figure) in list(values).iter().filter_map(part) {
+            // A meter at the inlet may be that of the whole house. Any other stands in for one at the outlet.
+            let is_outlet = |it: &Value| it["location"].as_str().is_none_or(|it| it == "Outlet");
+            let has_outlet = [POWER, CURRENT]
+                .map(|name| list(values).iter().any(|it| it["measurand"] == name && is_outlet(it)));
+            let is_cars = |it: &&Value| {
+                is_outlet(it)
+                    || it["location"] != "Inlet" && !has_outlet[usize::from(it["measurand"] == CURRENT)]
+            };
+            for (is_power, place, figure) in list(values).iter().filter(is_cars).filter_map(part) {
                 if is_power {
                     heard = Heard { has_power: true, off_ms: (!is_new).then_some(at_ms - wall_ms) };
                 }
@@ -125,8 +134,11 @@ impl Meter {
             return None;
         }
         self.forget_parts();
-        if self.taken_ms.replace(at_ms) == Some(at_ms) {
-            return None;
+        match self.taken.replace((at_ms, power_w)) {
+            Some((last_ms, _)) if last_ms == at_ms => return None,
+            // A mean would have moved.
+            Some((_, last_w)) if last_w == power_w => self.allowed_w.clear(),
+            _ => {}
         }
         let most_a = phases_a.into_iter().flatten().reduce(f64::max);
         let current_a = most_a.or(unphased_a);
@@ -156,8 +168,6 @@ fn part(value: &Value) -> Option<(bool, usize, f64)> {
     let is_power = text("measurand").filter(|it| [POWER, CURRENT].contains(it))? == POWER;
     // Other values are of the start or end of something, or the mean of a whole period.
     let is_present = matches!(text("context"), None | Some("Sample.Periodic" | "Trigger"));
-    // A meter at the inlet may be that of the whole house, and one in the body has only the charger's own use.
-    let is_cars = !matches!(text("location"), Some("Inlet" | "Body"));
     let place = match text("phase") {
         None => 0,
         Some("L1" | "L1-N") => 1,
@@ -171,7 +181,7 @@ fn part(value: &Value) -> Option<(bool, usize, f64)> {
         _ => f64::NAN,
     };
     let figure = scale * number(&value["value"]).unwrap_or(f64::NAN);
-    (is_present && is_cars && text("format") != Some("SignedData")).then_some((is_power, place, figure))
+    (is_present && text("format") != Some("SignedData")).then_some((is_power, place, figure))
 }
 
 #[cfg(test)]
@@ -238,6 +248,8 @@ mod tests {
             assert_eq!(read([(0, vec![power("900"), other.clone()]), (2000, vec![other])]), [900.0]);
         }
         assert_eq!(read([(0, vec![power("900"), power("0")])]), [0.0; 0]);
+        let in_car = value(POWER, "850", json!({"location": "EV"}));
+        assert_eq!(read([(0, vec![power("900"), in_car.clone()]), (2000, vec![in_car])]), [900.0, 850.0]);
     }
 
     #[test]
@@ -251,5 +263,6 @@ mod tests {
         assert_eq!(read([(0, vec![power("65535")]), (2000, vec![power("-900")])]), [0.0; 0]);
         assert_eq!(read([(0, vec![power("20000")]), (50, phased(CURRENT, "16").into())]), [0.0; 0]);
         assert_eq!(read([(0, beside("11040", "16")), (2000, beside("9000", "6"))]), [11_040.0, 9000.0]);
+        assert_eq!(read([(0, beside("11040", "16")), (2000, beside("11040", "6"))]), [11_040.0]);
     }
 }

@@ -92,7 +92,6 @@ impl<'a> Session<'a> {
 
     pub fn on_connected(&mut self, now: DeviceTime) {
         self.visit = Visit { calls_from: now.plus_ms(BOOT_MS), timed: now, ..Visit::default() };
-        self.connector.flow = Flow::default();
         self.limiter.on_connected(now);
     }
 
@@ -200,14 +199,22 @@ impl<'a> Session<'a> {
             }
             (Ask::Setting, _) => visit.settings_from = now.plus_ms(ANSWER_MS),
             (Ask::Status, _) => visit.has_asked_status = true,
-            (Ask::Heartbeat, _) => visit.timed = now,
+            (Ask::Heartbeat, _) => {
+                visit.timed = now;
+                visit.settings.hurry_heartbeats(
+                    visit.is_clock_off && answer.is_none_or(|it| it["status"] != "Accepted"),
+                );
+            }
             (Ask::Values, Some(answer)) if answer["status"] == "Accepted" => self.expect_values(now),
             (Ask::Values, _) => visit.values_due = now.plus_ms(RETRY_MS),
             (Ask::Profile(step), _) => {
-                let has_offered = self.limiter.bar().is_none();
+                let (has_offered, hidden) = (self.limiter.bar().is_none(), self.limiter.hidden_rate());
                 self.limiter.on_answer(time, self.config, step, answer);
-                // Its offer ends at once, and not with its next value.
-                self.news.extend((has_offered && self.limiter.bar().is_some()).then_some(News::Outdated));
+                // Its offer ends at once, and not with its next value. Once its schedule rises, the car may want more.
+                let has_risen = hidden.zip(self.limiter.hidden_rate()).is_some_and(|(old, new)| new > old);
+                if has_risen || has_offered && self.limiter.bar().is_some() {
+                    self.news.push(News::Outdated);
+                }
             }
         }
     }
@@ -225,7 +232,10 @@ impl<'a> Session<'a> {
                 self.limiter.start_over(now);
                 self.news.push(News::Restarted);
             }
-            ("Heartbeat", _) => (self.visit.timed, self.visit.is_clock_off) = (now, false),
+            ("Heartbeat", _) => {
+                (self.visit.timed, self.visit.is_clock_off) = (now, false);
+                self.visit.settings.hurry_heartbeats(false);
+            }
             ("StatusNotification", true) => {
                 self.connector.on_status(payload["status"].as_str().unwrap_or_default())
             }

@@ -16,22 +16,21 @@ const HIGHEST_LEVEL: &str = "ChargeProfileMaxStackLevel";
 
 #[derive(Default)]
 pub struct Settings {
-    /// The keys that are still to be changed, or `None` until the charger has shown them. A key that is there twice
-    /// gets its second value only if the charger refuses the first.
+    /// The keys that are still to be changed, or `None` until the charger has shown them. The measurands
+    /// get a second value only if the charger refuses the first.
     changes: Option<VecDeque<(&'static str, String)>>,
     /// For the agent's profiles: the one under the charger's highest. Others tend to take 0, 1 or the highest, and some
     /// chargers count their levels where they should name the highest.
     pub stack_level: Option<u16>,
+    hurries: bool,
 }
 
 impl Settings {
     /// The next call, until it has been answered.
     pub fn call(&self) -> Option<(&'static str, Value)> {
         let Some(changes) = &self.changes else {
-            return Some((
-                "GetConfiguration",
-                json!({"key": [MEASURANDS, METER_S, HEARTBEAT, HIGHEST_LEVEL]}),
-            ));
+            // A charger may refuse a list of keys for its length, and must give all without one.
+            return Some(("GetConfiguration", json!({})));
         };
         changes.front().map(|(key, value)| ("ChangeConfiguration", json!({"key": key, "value": value})))
     }
@@ -42,8 +41,18 @@ impl Settings {
         if answer["status"] == "RebootRequired" {
             warn!("it has saved {key}, and needs a reboot to use it");
         }
-        if answer["status"] == "Accepted" || answer["status"] == "RebootRequired" {
+        if key == MEASURANDS && matches!(answer["status"].as_str(), Some("Accepted" | "RebootRequired")) {
             changes.retain(|(other, _)| *other != key);
+        }
+    }
+
+    /// A charger may skip heartbeats while it sends anything else. If it sends none on request, only an interval under its
+    /// meter's gets it to ask for the time.
+    pub fn hurry_heartbeats(&mut self, hurries: bool) {
+        if let Some(changes) = &mut self.changes
+            && std::mem::replace(&mut self.hurries, hurries) != hurries
+        {
+            changes.push_back((HEARTBEAT, if hurries { 1 } else { HEARTBEAT_S }.to_string()));
         }
     }
 

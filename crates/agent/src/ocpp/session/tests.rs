@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 
-use super::bench::{Bench, config};
+use super::bench::{Bench, START_MS, config};
 use super::model::{Charger, DEFAULT, OF_TRANSACTION, Profile, limit};
 use super::*;
 
@@ -162,6 +162,20 @@ fn a_limit_that_the_owner_sets_during_an_order_holds_within_seconds() {
             bench.run(1);
         }
     }
+}
+
+#[test]
+fn a_car_is_not_held_down_once_its_schedule_has_risen() {
+    let config = config();
+    let rising = vec![(0, (10.0, 3)), (START_MS + 60_000, (16.0, 3))];
+    let profiles = vec![Profile::standing(1, DEFAULT, 0, rising)];
+    let mut bench = Bench::new(&config, Charger { profiles, ..charger() });
+    bench.activation = 100;
+    let amps = [55, 45].map(|seconds| {
+        bench.run(seconds);
+        bench.charger.amps
+    });
+    assert_eq!(amps, [9.6, 15.0]);
 }
 
 #[test]
