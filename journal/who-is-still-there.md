@@ -17,17 +17,17 @@ The controller's model, in ms from a step of 300 mHz to its command, the worse o
 |---|---|---|---|---|---|
 | 2,500 on 5 feeders | 60% | Never | 56 | 56 | 56 |
 | | 70% | Never | 78 | 81 | 81 |
-| | 80% | Never | 1,115 | 645 | 645 |
+| | 80% | Never | 1,030 | 645 | 645 |
 | 10,000 on 200, resting | 60% | 58 | 58 | 55 | 55 |
 | | 70% | Never | 178 | 107 | 106 |
-| | 80% | Never | 1,075 | 2,095 | 715 |
-| | 95% | Never | 1,095 | 1,725 | 837 |
+| | 80% | Never | 995 | 2,095 | 715 |
+| | 95% | Never | 1,015 | 1,725 | 837 |
 | 25,000 on 25, resting | 60% | Never | 55 | 57 | 56 |
 | | 70% | Never | 62 | 82 | 88 |
-| | 80% | Never | 1,095 | 2,095 | 715 |
-| | 95% | Never | 1,100 | 1,725 | 715 |
+| | 80% | Never | 1,015 | 2,095 | 715 |
+| | 95% | Never | 1,025 | 1,725 | 715 |
 
-With the outage 0.5 s before the step, the longest is 645 ms. With 1 s it is 142 ms.
+With the outage 0.5 s before the step, the longest is 570 ms. With 1 s it is 62 ms.
 
 ## What we got wrong
 
@@ -46,7 +46,9 @@ Liars that are scattered over all feeders still gain by that gap, if exactly the
 
 **A resting member that was merely heard must not count as present.** Liars are always heard, so after a controller's restart 49% of them moved the estimate. A resting member is present only by its turn.
 
-## The wait for tripped feeders is 1.1 s, not 0.7
+## The wait for tripped feeders is 1 s, not 0.7
 
-With 0.7 s for all, the table's 1,100 were 620 to 730. But `a_quarter_of_the_meters_waits_for_the_rest…` demands that a quarter of liars moves nothing while the other feeders stall for a whole second.
+With 0.7 s for all, the table's 1,000 were 620 to 730. But `a_quarter_of_the_meters_waits_for_the_rest…` demands that a quarter of liars moves nothing while the other feeders stall for a whole second.
 A trip of 75% with a step 20 ms later sends the very same votes for that second. No design can both pass that test and answer within 0.8 s. We kept the test. `LONGEST_STALL_US` is the one figure to change if a quicker answer is worth more.
+
+At first the weight was held for a flat 1.1 s, to give a returning feeder time to be counted. The drill `giant-offline`, whose step comes 1.05 s after the outage, then took 126 ms. Now only a feeder that is heard again gets that time, and the step takes 70 ms.

@@ -1,8 +1,8 @@
 # giant-feeder-offline-pauses-control
 
-**Open. Found by** `audit/scenarios/giant-offline.toml`, in a valid run of [the final check](../final-check-of-0.6.md).
+**Fixed. Found by** `audit/scenarios/giant-offline.toml`, in a valid run of [the final check](../final-check-of-0.6.md).
 
-**Shows:** when a feeder with 8,500 of a region's 9,000 devices goes offline, the other 500 get no frequency response for over 2 s. The run was safe, and no device reverted.
+**Showed:** when a feeder with 8,500 of a region's 9,000 devices goes offline, the other 500 get no frequency response for over 2 s. The run was safe, and no device reverted.
 
 | Time | What happened |
 |---|---|
@@ -13,7 +13,7 @@
 | 11.33 s | The successor still commands an activation of 0 |
 | 11.55 s | The step back takes 135 ms. The two later steps are on time |
 
-**Cause:** not traced. A guess is that too few of the remaining members vote until the controller has given up on the silent ones.
+**Cause:** that of [tripped-feeders-end-control](tripped-feeders-end-control.md), and so is the fix. The dark feeder's last vote had agreed, so the live feeders became dissenters. Our guess, that too few members voted, was wrong.
 The drill was [late once before](../audit.md), by 386 ms for 6 devices, and void in the last full run. So nothing says which change made it worse.
 
-It has no test in CI. `audit/run` plays the drill.
+**Tests:** that entry's, and the drill, which `audit/run` plays. The step now takes 70 ms.

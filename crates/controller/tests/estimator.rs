@@ -518,7 +518,7 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
 
 #[test]
 fn the_meters_that_are_left_answer_a_step_however_and_whenever_the_others_went_off() {
-    let outages = [(0.3, 60), (0.6, 75), (0.7, 215), (0.8, 1200), (0.95, 1200)];
+    let outages = [(0.3, 60), (0.6, 75), (0.7, 215), (0.8, 1100), (0.95, 1100)];
     let regions = [(2500, 5), (10_000, 200), (25_000, 25)].into_iter().cycle();
     let crossed = outages.into_iter().flat_map(|outage| [false, true].map(|trips| (outage, trips)));
     let crossed = crossed.flat_map(|it| [0, 15, 500, 1300].map(|before_ms| (it, before_ms)));

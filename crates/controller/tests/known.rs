@@ -36,7 +36,7 @@ fn known_slow_meters_late() {
 #[ignore = "known issue"]
 fn known_step_beside_outage_is_late() {
     // The share that goes off just before the step, the time that it may take, and the time that it is known to take.
-    let outages = [(0.7, 58, 215), (0.9, 760, 1200)];
+    let outages = [(0.7, 58, 215), (0.9, 760, 1100)];
     let crossed = outages.into_iter().flat_map(|outage| [false, true].map(|trips| (outage, trips)));
     let mut late = Vec::new();
     for ((off, due_ms, known_ms), trips) in crossed {

@@ -19,8 +19,8 @@ const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
 const MEMORY_US: u64 = 60_000_000;
 /// The voters of a relay that was silent have found it again, or its successor, within this time.
 const RETURNING_US: u64 = 4_000_000;
-/// A feeder that falls silent as a whole may only have stalled, for up to a second. Then its members need time to be heard.
-const LONGEST_STALL_US: u64 = 1_100_000;
+/// A feeder that falls silent as a whole may only have stalled: for a second, and the usual gap between its votes.
+const LONGEST_STALL_US: u64 = 1_020_000;
 /// The step by which a member's usual delay follows its votes. It keeps up with any clock's drift.
 const DELAY_STEP_US: i32 = 400;
 /// More late votes in a row than this are no stall.
@@ -82,7 +82,7 @@ pub struct Feeder {
     pub heard_us: u64,
     /// Its members that run, at the last census.
     pub running: u32,
-    /// Those that it had before it fell silent, and until when it may return with them.
+    /// Those that it had before it last fell silent, and when that was.
     stalled: (u32, u64),
     /// Those that voted through each relay when both last reported.
     pub split: [u32; 2],
@@ -101,7 +101,7 @@ impl Feeder {
     /// feeder's voters also stand for those of other feeders.
     pub fn count(&mut self, now_us: u64, voters: [u32; 2], reports: [bool; 2]) -> i64 {
         if now_us > self.heard_us + HEARD_US {
-            self.stalled = (self.weight(now_us), self.heard_us + LONGEST_STALL_US);
+            self.stalled = (self.weight(now_us), self.heard_us);
         }
         if reports == [true; 2] {
             self.split = voters;
@@ -124,8 +124,10 @@ impl Feeder {
 
     /// Its members that run, or may only have stalled.
     pub fn weight(&self, now_us: u64) -> u32 {
-        let (members, until_us) = self.stalled;
-        self.running.max(if until_us.wrapping_sub(now_us) <= LONGEST_STALL_US { members } else { 0 })
+        let (members, since_us) = self.stalled;
+        // Once it is back, its members need a window to be counted.
+        let longest_us = LONGEST_STALL_US + if self.heard_us == since_us { 0 } else { WINDOW_US };
+        self.running.max(if now_us.wrapping_sub(since_us) <= longest_us { members } else { 0 })
     }
 }
 
