@@ -151,16 +151,18 @@ class Deployment(Cluster):
     def crashed(self) -> list[str]:
         return [name for name, process in self.running.items() if process.poll() is not None]
 
-    def start_fleet(self) -> None:
+    def start_fleet(self, changes: Json | None = None, events: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+        """The simulator, with these `changes` to its plan."""
         wait_for("the nodes", lambda: all(node["state"] == "up" for node in self.status()["nodes"]))
         plan = json.loads((self.dir / "simulator.json").read_text()) | {"endless": True, "record": None}
-        (self.dir / "endless.json").write_text(json.dumps(plan))
+        (self.dir / "endless.json").write_text(json.dumps(plan | (changes or {})))
         command = [str(self.binary), "simulate", "--plan", str(self.dir / "endless.json")]
         with (self.folder / "simulator.log").open("a") as log:
-            self.simulator = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=log)
+            self.simulator = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=events, stderr=log)
         assert self.simulator.stdin
         self.simulator.stdin.write(b'{"start":{"zero_us":%d}}\n' % (time.monotonic_ns() // 1000))
         self.simulator.stdin.flush()
+        return self.simulator
 
     def wait_until_healthy(self) -> Json:
         def probe() -> Json | None:

@@ -775,6 +775,9 @@ pub struct SiteLoss {
     pub relays_survive: bool,
     /// Each region's windows and command log are with an aggregator that runs elsewhere.
     pub history_survives: bool,
+    /// Two gateways run elsewhere that can save and reach each other, so new readings would be acked. Release 0.6.0 doesn't say.
+    #[serde(default)]
+    pub acks_survive: Option<bool>,
 }
 
 /// At `at`, the last copy of some acked readings of these feeders was found to be gone, or possibly so.

@@ -22,6 +22,7 @@ use crate::message::member::{
     Echo, Heartbeat, MemberMessage, Reached, Report, RosterHeld, SettingsHeld, Waiting, Warning,
 };
 use crate::message::packed::Trailer;
+use crate::message::recovery::ROSTER_SAVED;
 use crate::message::roster::RosterAnswer;
 use crate::products::Amendment;
 use crate::time::TimeBounds;
@@ -313,6 +314,12 @@ impl Member {
             gateway: report.gateway.take(),
             aggregator: report.aggregator.clone(),
             disk_failed: report.disk_failed,
+            gauges: report
+                .gauges
+                .get(ROSTER_SAVED)
+                .map(|it| (ROSTER_SAVED.to_owned(), *it))
+                .into_iter()
+                .collect(),
             version: crate::release(),
             ..Report::default()
         };

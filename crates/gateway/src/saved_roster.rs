@@ -47,6 +47,8 @@ pub struct SavedRoster {
     /// The version that was last asked about, and when.
     asked: Option<(u64, Mono)>,
     disk: TaskGate,
+    /// The last try to read or write the roster has failed.
+    has_failed: bool,
     /// See [`Self::in_use`].
     in_use: Option<Arc<Roster>>,
 }
@@ -60,6 +62,11 @@ impl SavedRoster {
     /// Whether the log's seats may name other devices than the cluster's roster does.
     pub fn may_be_foreign(&self) -> bool {
         matches!(self.standing, Standing::Unknown | Standing::Foreign)
+    }
+
+    /// Whether the disk refuses the roster, or hangs over it. The log may show nothing of that, since it gets no readings.
+    pub fn is_disk_failing(&self, now: Mono) -> bool {
+        self.has_failed || self.disk.is_stuck(now)
     }
 
     /// Whether this version of the cluster's roster is on the disk.
@@ -145,19 +152,24 @@ impl SavedRoster {
 
     /// The outer None stands for a failure.
     pub fn on_loaded(&mut self, now: Mono, found: Option<Option<Arc<Roster>>>, member: &mut Member) {
-        self.disk.end(if found.is_some() { now } else { now + TRY_DISK_AGAIN_AFTER });
+        self.on_disk_result(now, found.is_none());
         (self.is_loaded, self.saved) = (found.is_some(), found.flatten());
         self.saved.iter().for_each(|saved| member.take_tables_of(saved.clone()));
     }
 
     pub fn on_saving(&mut self, now: Mono, version: u64, saving: Saving) {
         let has_failed = matches!(saving, Saving::Failed);
-        self.disk.end(if has_failed { now + TRY_DISK_AGAIN_AFTER } else { now });
+        self.on_disk_result(now, has_failed);
         self.settled = Some(version).filter(|_| !has_failed);
         self.set_standing(if matches!(saving, Saving::Foreign) { Standing::Foreign } else { Standing::Fits });
         if let Saving::Saved(saved) = saving {
             (self.saved, self.is_of, self.in_use) = (Some(saved), Some(version), None);
         }
+    }
+
+    fn on_disk_result(&mut self, now: Mono, has_failed: bool) {
+        self.has_failed = has_failed;
+        self.disk.end(if has_failed { now + TRY_DISK_AGAIN_AFTER } else { now });
     }
 
     fn set_standing(&mut self, standing: Standing) {

@@ -210,6 +210,7 @@ fn sites(losses: &[SiteLoss]) -> Vec<String> {
     let cost = |loss: &SiteLoss| {
         let parts = [
             ("readings", loss.readings_survive),
+            ("acks", loss.acks_survive != Some(false)),
             ("leases", loss.leases_survive),
             ("relays", loss.relays_survive),
             ("history", loss.history_survives),

@@ -159,6 +159,7 @@ fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
     let count = |survives: fn(&SiteLoss) -> bool| losses.iter().filter(|loss| !survives(loss)).count();
     let vital = [
         ("readings", count(|it| it.readings_survive)),
+        ("acks", count(|it| it.acks_survive == Some(true))),
         ("leases", count(|it| it.leases_survive)),
         ("relays", count(|it| it.relays_survive)),
         ("history", count(|it| it.history_survives)),

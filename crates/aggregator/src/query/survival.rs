@@ -28,6 +28,7 @@ impl View {
             SiteLoss {
                 site: site.clone(),
                 readings_survive: copies.has_all_without(|gateway| !has_copy(gateway)),
+                acks_survive: Some(rest.keeps_a_pair()),
                 leases_survive: rest.keeps_leases(),
                 relays_survive: rest.keeps_relays(&pairs),
                 history_survives: rest.keeps_history(),
@@ -80,7 +81,7 @@ impl<F: Fn(NodeId) -> bool> Rest<'_, F> {
         pairs.iter().all(|pair| pair.iter().flatten().any(|it| serving.contains(it)))
     }
 
-    /// Whether two gateways are left that are seen to reach each other, and so could ack readings together.
+    /// Whether two gateways are left that can save, and are seen to reach each other. They could ack readings together.
     pub fn keeps_a_pair(&self) -> bool {
         let Self { view, .. } = self;
         let hears = |one, other: NodeId| {
@@ -98,7 +99,11 @@ impl<F: Fn(NodeId) -> bool> Rest<'_, F> {
         };
         let pair =
             |one, other| one < other && are_apart(one, other) && hears(one, other) && hears(other, one);
-        self.left(Role::Gateway).any(|one| self.left(Role::Gateway).any(|other| pair(one, other)))
+        let can_save = |it: &GatewayReport| !(it.disk_failed || it.is_cramped || it.is_stalled());
+        let saving = Vec::from_iter(
+            self.left(Role::Gateway).filter(|it| view.gateway_report(*it).is_some_and(can_save)),
+        );
+        saving.iter().any(|one| saving.iter().any(|other| pair(*one, *other)))
     }
 
     fn keeps_history(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use nordlicht_core::message::member::Report;
+use nordlicht_core::message::recovery::ROSTER_SAVED;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_state::{Command, State};
@@ -64,9 +65,10 @@ impl Planner {
                     if self.watch.relays.on_report(now, from.index, &report) {
                         tracing::warn!("{from} doesn't hear its devices, or can't send to them");
                     }
-                } else if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
-                    self.history.on_report(now, from.index, &report, cluster);
-                    self.watch.on_report(now, from, report, cluster);
+                } else if let (Role::Gateway, Some(gateway)) = (from.role, report.gateway) {
+                    let saved_roster = report.gauges.get(ROSTER_SAVED).map(|version| *version as u64);
+                    self.history.on_report(now, from.index, &gateway, cluster);
+                    self.watch.on_report(now, from, (gateway, saved_roster), cluster);
                 } else if let (Role::Aggregator, Some(regions)) = (from.role, report.aggregator) {
                     self.history.on_aggregator(from.index, report.disk_failed);
                     self.watch.on_aggregator(now, from, regions, report.disk_failed);

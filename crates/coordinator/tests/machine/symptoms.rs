@@ -609,3 +609,52 @@ fn relief_leaves_an_heir_room_for_a_feeder_that_costs_more_than_its_estimate() {
     });
     assert_eq!(moves, [true, false]);
 }
+
+/// Whatever gateway 0 owns, its devices look for the copy. That costs it so much `load`, and the others have 0.3.
+fn make_mute(world: &mut World, load: f32) {
+    world.ailment = Box::new(move |index, map, report| {
+        if index == 0 && !report.owned.is_empty() {
+            (report.busy, report.load) = (load, load);
+        }
+        let orphans = (0..).zip(&map.placements).filter(|(_, it)| (it.owner, it.copy) == (0, index));
+        report.strays = orphans.map(|(feeder, _)| (feeder, 500)).collect();
+    });
+}
+
+#[test]
+fn congestion_excuses_a_mute_gateway_only_for_a_while_and_not_again() {
+    for load in [0.7, 1.0] {
+        let mut world = World::start(founding(3, 2, 120, 3));
+        make_mute(&mut world, load);
+        world.run(21_000);
+        assert!(!owned(&world).contains_key(&0), "at a load of {load}");
+        let owning_s = (0..300).filter(|_| (world.run(1000), owned(&world).contains_key(&0)).1).count();
+        assert!(owning_s < 60, "{owning_s} s at a load of {load}");
+    }
+}
+
+#[test]
+fn gateways_that_are_cut_off_from_each_other_are_parted_even_if_their_backlogs_never_end() {
+    let mut world = World::start(founding(4, 2, 60, 3));
+    let are_paired = |map: &ClusterMap| map.placements.iter().any(|it| it.owner + it.copy == 1);
+    assert!(are_paired(world.map()));
+    world.ailment = Box::new(move |index, map, report| {
+        report.is_behind = index < 2;
+        report.unreachable.extend((index < 2 && are_paired(map)).then(|| gateway(1 - index)));
+    });
+    world.run(123_000);
+    assert!(!are_paired(world.map()));
+}
+
+#[test]
+fn a_gateway_that_alone_lacks_the_roster_loses_its_feeders_and_is_not_tried_again() {
+    for (lacking, keeps) in [(vec![0], false), (vec![0, 1, 2], true)] {
+        let mut world = World::start(founding(4, 2, 60, 3));
+        world.without_roster = lacking;
+        world.run(12_000);
+        for _ in 0..100 {
+            assert_eq!(holds_anything(&world, 0), keeps);
+            world.run(1000);
+        }
+    }
+}

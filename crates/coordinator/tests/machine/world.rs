@@ -14,6 +14,7 @@ use nordlicht_core::message::member::{
     FeederReport, GatewayReport, Gathered, MemberMessage, Report, Waiting,
 };
 use nordlicht_core::message::recovery::ArchiveAnswer;
+use nordlicht_core::message::recovery::ROSTER_SAVED;
 use nordlicht_core::message::roster::EnrolmentMessage;
 use nordlicht_core::message::sealed::{Memo, SealedMessage};
 use nordlicht_core::settings::Droop;
@@ -107,6 +108,8 @@ pub struct World {
     pub survivors_ahead_s: Option<u64>,
     pub votes_late_us: u64,
     pub ailment: Ailment,
+    /// The gateways that say that they have saved no roster.
+    pub without_roster: Vec<u16>,
     /// A gateway that sends heartbeats, but no reports.
     pub unreporting: Option<NodeId>,
     /// Changes of owner or copy so far.
@@ -154,6 +157,7 @@ impl World {
             votes_late_us: 8000,
             unreporting: None,
             ailment: Box::new(|_, _, _| {}),
+            without_roster: Vec::new(),
             moves: 0,
             leader: Some(0),
             index: 0,
@@ -313,7 +317,9 @@ impl World {
                     node.role == Role::Gateway && member.report_due(now) && self.unreporting != Some(node)
                 }) {
                     let gateway = Some(self.report(node.index, map, member.roster().unwrap()));
-                    member.report(now, Report { gateway, ..Report::default() }, &mut out);
+                    let lacks_roster = self.without_roster.contains(&node.index);
+                    let gauges = lacks_roster.then(|| (ROSTER_SAVED.to_owned(), 0.0)).into_iter().collect();
+                    member.report(now, Report { gateway, gauges, ..Report::default() }, &mut out);
                 } else if self.aggregators_report && node.role == Role::Aggregator {
                     let aggregator = Some(Default::default());
                     member.report(now, Report { aggregator, ..Report::default() }, &mut out);

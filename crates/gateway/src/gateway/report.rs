@@ -97,7 +97,9 @@ impl Gateway {
             log_from: self.log.state.trimmed,
             deleted_by: self.files.deleted_by,
             log: LogReport { caught_up, ..self.log.report(now, time, self.files.stamp) }.into(),
-            disk_failed: self.log.state.failed || self.files.stamp.unreadable,
+            disk_failed: self.log.state.failed
+                || self.files.stamp.unreadable
+                || self.saved_roster.is_disk_failing(now),
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
             unserved: self.publisher.unserved(),
             owned,

@@ -2,7 +2,7 @@
 //!
 //! Readings go unacked in the last two cases alike, but the remedies are opposite. A broken gateway has time to spare
 //! and fails all the same, so its feeders must leave. One that is behind lacks only time, and every move costs it
-//! more. So nothing is held against a gateway while it is behind, or that most others have too.
+//! more. So congestion excuses a gateway's symptoms, though only for a time, and so does a symptom that most others have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,19 +12,21 @@ use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
 
 use super::feeders::{Feeders, JOINS_OF_TWO, REPORT_LIFE, TRICKLE};
-use super::probation::Probation;
+use super::probation::{Excuse, Probation};
 use crate::placement::{Conditions, FULL, Pace, Readiness, SATURATED};
 
 /// If a gateway works over this share of the time, congestion may lose its acks and copies just as a cut would.
 const COOL: f32 = 0.6;
-/// Congestion that lets no copy through for this long is as bad as a cut. Devices keep readings five times as long.
-const CONGESTION: Duration = Duration::from_secs(120);
+/// For so long congestion excuses a symptom that most gateways don't have. Relief has had as many rounds by then.
+const EXCUSE: Duration = Duration::from_secs(15);
+/// The same if the remedy would load gateways or links that are full. Devices keep readings five times as long.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(120);
 const SLOW_COMMIT_MS: u32 = 250;
 /// Four reports.
 pub const LASTING: Duration = Duration::from_millis(900);
 
 const _: () = assert!(
-    5 * CONGESTION.as_millis() <= (HORIZON_WINDOWS * WINDOW_MS) as u128,
+    5 * LONGEST_EXCUSE.as_millis() <= (HORIZON_WINDOWS * WINDOW_MS) as u128,
     "feeders leave congestion long before devices drop readings"
 );
 
@@ -41,6 +43,8 @@ enum Fault {
     FailedDisk,
     FullDisk,
     SlowDisk,
+    /// It can't save or fetch the newest roster, and so takes no reading of that roster's new devices, or none at all.
+    NoRoster,
     NoAggregator,
     /// Its devices' frames don't reach it.
     Deaf,
@@ -54,6 +58,8 @@ impl Fault {
             Self::FailedDisk => Duration::from_millis(200),
             Self::Deaf => Duration::from_millis(400),
             Self::FullDisk | Self::SlowDisk | Self::NoAggregator => LASTING,
+            // A large enrolment takes seconds to fetch and save.
+            Self::NoRoster => Duration::from_secs(10),
             // Lost acks on the devices' own links look the same, and pass.
             Self::Mute => Duration::from_secs(4),
         }
@@ -61,7 +67,7 @@ impl Fault {
 
     /// With any other it may still hold copies.
     fn is_of_the_disk(self) -> bool {
-        matches!(self, Self::FailedDisk | Self::FullDisk | Self::SlowDisk)
+        matches!(self, Self::FailedDisk | Self::FullDisk | Self::SlowDisk | Self::NoRoster)
     }
 
     fn words(self) -> &'static str {
@@ -69,6 +75,7 @@ impl Fault {
             Self::FailedDisk => "can't write to its disk",
             Self::FullDisk => "has too little room on its disk",
             Self::SlowDisk => "has a slow disk",
+            Self::NoRoster => "has not saved the roster",
             Self::NoAggregator => "reaches no aggregator",
             Self::Deaf => "doesn't hear its devices",
             Self::Mute => "isn't heard by its devices",
@@ -83,6 +90,10 @@ struct Evidence {
     report: GatewayReport,
     /// Without feeders, its last word on its disk may be stale for good.
     holds_feeders: bool,
+    /// The version of the roster that it has saved, if the cluster has a newer one.
+    outdated_roster: Option<u64>,
+    /// Its report before named the same.
+    is_stuck_on_roster: bool,
     /// It reaches none of some region's running aggregators.
     lacks_aggregator: bool,
     /// On most of its active feeders, this share of the devices or more looks for another gateway.
@@ -122,6 +133,7 @@ impl Evidence {
             is_deaf: 2 * unheard.len() > active.len() && unheard.iter().sum::<f32>() > JOINS_OF_TWO,
             may_pair: !holds_feeders || copies.any(|copy| !report.unreachable.contains(&copy)),
             report,
+            ..Self::default()
         }
     }
 
@@ -139,39 +151,41 @@ impl Evidence {
         self.report.load < SATURATED && !self.report.is_behind && self.report.commit_ms < SLOW_COMMIT_MS
     }
 
+    /// The faults that it shows, the most telling first, each with whether congestion may be the cause.
+    ///
     /// `peers` are the other gateways that own feeders. An idle one fails at nothing, and so is no yardstick.
-    fn judge(&self, peers: &[&Self]) -> Verdict {
+    fn symptoms(&self, peers: &[&Self]) -> Vec<(Fault, bool)> {
         let Self { report, holds_feeders, .. } = self;
         let is_rare =
             |has: &dyn Fn(&Self) -> bool| 2 * peers.iter().filter(|it| !has(it)).count() > peers.len();
-        let is_slow = *holds_feeders && report.commit_ms >= SLOW_COMMIT_MS;
-        let awaits_copy = report.unreachable.iter().any(|it| it.role == Role::Gateway);
-        if *holds_feeders && report.disk_failed {
-            Verdict::Broken(Fault::FailedDisk)
-        } else if report.is_cramped && is_rare(&|it| it.report.is_cramped) {
-            Verdict::Broken(Fault::FullDisk)
-        } else if report.load >= SATURATED || is_slow && report.busy >= SATURATED {
-            Verdict::Behind
-        } else if self.is_deaf
-            && report.busy < COOL
-            && 2 * peers.iter().filter(|it| it.is_deaf).count() <= peers.len()
-        {
-            Verdict::Broken(Fault::Deaf)
-        } else if is_slow && is_rare(&|it| it.report.commit_ms > report.commit_ms / 4) {
-            Verdict::Broken(Fault::SlowDisk)
-        } else if self.lacks_aggregator && report.busy < SATURATED && is_rare(&|it| it.lacks_aggregator) {
-            Verdict::Broken(Fault::NoAggregator)
-        } else if is_slow {
-            Verdict::Behind
-        } else if self.is_deserted
-            && self.is_at_ease()
-            && !awaits_copy
-            && is_rare(&|it| it.deserting >= self.deserting / 2.0)
-        {
-            Verdict::Broken(Fault::Mute)
-        } else {
-            Verdict::KeepsUp
-        }
+        let is_deaf = self.is_deaf && 2 * peers.iter().filter(|it| it.is_deaf).count() <= peers.len();
+        let is_slowest = self.is_slow() && is_rare(&|it| it.report.commit_ms > report.commit_ms / 4);
+        let lacks_roster = self.is_stuck_on_roster && is_rare(&|it| it.outdated_roster.is_some());
+        let is_mute = self.is_deserted
+            && !report.unreachable.iter().any(|it| it.role == Role::Gateway)
+            && is_rare(&|it| it.deserting >= self.deserting / 2.0);
+        let is_saturated = report.load >= SATURATED || self.is_slow() && report.busy >= SATURATED;
+        let all = [
+            (Fault::FailedDisk, *holds_feeders && report.disk_failed, false),
+            (Fault::FullDisk, report.is_cramped && is_rare(&|it| it.report.is_cramped), false),
+            (Fault::Deaf, is_deaf, report.busy >= COOL || is_saturated),
+            (Fault::SlowDisk, is_slowest, is_saturated),
+            (Fault::NoRoster, lacks_roster, is_saturated),
+            (
+                Fault::NoAggregator,
+                self.lacks_aggregator && is_rare(&|it| it.lacks_aggregator),
+                report.busy >= SATURATED || is_saturated,
+            ),
+            (Fault::Mute, is_mute, !self.is_at_ease()),
+        ];
+        all.into_iter()
+            .filter(|(_, shows, _)| *shows)
+            .map(|(fault, _, is_excused)| (fault, is_excused))
+            .collect()
+    }
+
+    fn is_slow(&self) -> bool {
+        self.holds_feeders && self.report.commit_ms >= SLOW_COMMIT_MS
     }
 }
 
@@ -182,9 +196,29 @@ struct Gateway {
     /// The last that counted.
     fault: Option<Fault>,
     broken: Probation,
+    excuse: Excuse,
     saturated: Probation,
     /// The partners that have not answered it, though both had the time.
     cuts: BTreeMap<u16, Probation>,
+    /// Those that have not answered it, for whatever reason.
+    cut_excuses: BTreeMap<u16, Excuse>,
+}
+
+impl Gateway {
+    fn judge(&mut self, now: Mono, evidence: &Evidence, peers: &[&Evidence]) {
+        let (symptoms, is_saturated) = (evidence.symptoms(peers), evidence.report.load >= SATURATED);
+        let are_others_full = 2 * peers.iter().filter(|it| it.report.load >= FULL).count() >= peers.len();
+        let has_no_remedy = is_saturated && are_others_full;
+        let limit = if has_no_remedy { LONGEST_EXCUSE } else { EXCUSE };
+        let has_run_out = self.excuse.has_run_out(now, !symptoms.is_empty(), limit);
+        let is_relapse = |fault| !has_no_remedy && self.fault == Some(fault) && self.broken.is_on_record(now);
+        let counts = |&(fault, is_excused): &(Fault, bool)| has_run_out || is_relapse(fault) || !is_excused;
+        self.verdict = match symptoms.into_iter().find(counts) {
+            Some((fault, _)) => Verdict::Broken(fault),
+            None if is_saturated || evidence.is_slow() => Verdict::Behind,
+            None => Verdict::KeepsUp,
+        };
+    }
 }
 
 #[derive(Debug, Default)]
@@ -195,14 +229,23 @@ impl Gateways {
         &mut self,
         now: Mono,
         index: u16,
-        report: GatewayReport,
+        (report, outdated_roster): (GatewayReport, Option<u64>),
         map: &ClusterMap,
         feeders: &Feeders,
     ) {
         let (mut gateway, node) = (self.0.remove(&index).unwrap_or_default(), Role::Gateway.node(index));
-        let evidence = Evidence::gather(now, index, report, map, feeders);
-        gateway.verdict =
-            evidence.judge(&Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())));
+        let is_stuck_on_roster =
+            outdated_roster.is_some() && outdated_roster == gateway.evidence.outdated_roster;
+        let evidence = Evidence {
+            outdated_roster,
+            is_stuck_on_roster,
+            ..Evidence::gather(now, index, report, map, feeders)
+        };
+        gateway.judge(
+            now,
+            &evidence,
+            &Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())),
+        );
 
         // What saturated it before a restart has gone to others.
         if evidence.report.stamp.boot != gateway.evidence.report.stamp.boot {
@@ -224,14 +267,16 @@ impl Gateways {
                 test(&evidence) && self.evidence(now, other.index).is_some_and(test)
             };
             // A gateway goes on naming a former partner that was dead, for a while after it is back.
-            let is_cut = evidence.report.unreachable.contains(&other)
-                && both(Evidence::has_time)
+            let is_unanswered = evidence.report.unreachable.contains(&other)
                 && runs(map, other)
                 && map.placements.iter().any(|it| (it.owner, it.copy) == (index, other.index));
+            let excuse = gateway.cut_excuses.entry(other.index).or_default();
+            let has_run_out = excuse.has_run_out(now, is_unanswered, LONGEST_EXCUSE);
+            let is_cut = is_unanswered && both(Evidence::has_time) || has_run_out;
             if is_cut || gateway.cuts.contains_key(&other.index) {
                 let cut = gateway.cuts.entry(other.index).or_default();
-                let is_clear = both(Evidence::is_at_ease) || cut.is_on_record(now);
-                if cut.observe(now, is_cut.then_some(if is_clear { LASTING } else { CONGESTION })) {
+                let is_clear = both(Evidence::is_at_ease) || cut.is_on_record(now) || has_run_out;
+                if cut.observe(now, is_cut.then_some(if is_clear { LASTING } else { Duration::MAX })) {
                     tracing::warn!("{node} can't reach {other}");
                 }
             }
@@ -267,8 +312,12 @@ impl Gateways {
                 condition.pace = Pace::Behind;
                 continue;
             };
-            let Gateway { evidence: Evidence { report, .. }, broken, saturated, .. } = gateway;
-            let is_stalled = report.is_stalled();
+            let Gateway { evidence, broken, saturated, excuse, .. } = gateway;
+            let (report, is_stalled) = (&evidence.report, evidence.report.is_stalled());
+            // Whatever the cause is, further feeders would fare no better than those that it has.
+            if excuse.is_running() || evidence.outdated_roster.is_some() {
+                condition.readiness = condition.readiness.max(Readiness::Wary);
+            }
             match gateway.fault.filter(|_| broken.lasts(now)) {
                 None => {}
                 Some(fault) if !fault.is_of_the_disk() => condition.cannot_own = true,
@@ -284,6 +333,7 @@ impl Gateways {
             condition.is_suspect = report.disk_failed
                 || report.is_cramped
                 || is_stalled
+                || evidence.outdated_roster == Some(0)
                 || relapses
                 || cuts.any(|it| it.recurs(now));
             (condition.load, condition.has_backlog) = (report.load, report.is_behind);

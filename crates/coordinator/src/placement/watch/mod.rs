@@ -64,7 +64,14 @@ impl Watch {
         self.stocked.retain(|gateway| cluster.map.nodes.contains_key(&Role::Gateway.node(*gateway)));
     }
 
-    pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
+    /// `saved_roster` is the version of the roster on the gateway's disk, if the gateway tells that.
+    pub fn on_report(
+        &mut self,
+        now: Mono,
+        gateway: NodeId,
+        (report, saved_roster): (GatewayReport, Option<u64>),
+        cluster: &Cluster,
+    ) {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
             self.feeders.on_strays(now, gateway.index, &report.strays, &cluster.roster, |it| {
@@ -72,7 +79,14 @@ impl Watch {
             });
             self.relays.on_readings(now, &report, &cluster.map);
             self.stocked.extend((report.log.saved.position > 0).then_some(gateway.index));
-            self.gateways.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
+            let outdated_roster = saved_roster.filter(|saved| *saved < cluster.roster.version);
+            self.gateways.on_report(
+                now,
+                gateway.index,
+                (report, outdated_roster),
+                &cluster.map,
+                &self.feeders,
+            );
         }
     }
 

@@ -10,6 +10,24 @@ const MAX_DOUBLINGS: u32 = 6;
 /// A node that stays well for this long is forgiven its record.
 const FORGIVEN: Duration = Duration::from_secs(600);
 
+/// The time for which a symptom has shown that may have an innocent cause.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Excuse {
+    since: Option<Mono>,
+}
+
+impl Excuse {
+    /// Takes whether the symptom `shows` now. True if it has done so for the `limit`, without a break.
+    pub fn has_run_out(&mut self, now: Mono, shows: bool, limit: Duration) -> bool {
+        self.since = shows.then(|| self.since.unwrap_or(now));
+        self.since.is_some_and(|since| now.since(since) >= limit)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.since.is_some()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Probation {
     showing_since: Option<Mono>,

@@ -44,19 +44,24 @@ const MOST_RESERVE_BYTES: u64 = 64 << 30;
 /// Lets one task of a kind be with the worker at a time.
 #[derive(Default)]
 pub(crate) struct TaskGate {
-    is_taken: bool,
+    /// When the task under way was given.
+    taken: Option<Mono>,
     next: Mono,
 }
 
 impl TaskGate {
     pub(crate) fn take(&mut self, now: Mono) -> bool {
-        let is_free = !self.is_taken && now >= self.next;
-        self.is_taken |= is_free;
+        let is_free = self.taken.is_none() && now >= self.next;
+        self.taken = self.taken.or(is_free.then_some(now));
         is_free
     }
 
+    pub(crate) fn is_stuck(&self, now: Mono) -> bool {
+        self.taken.is_some_and(|given| now.since(given) > STUCK_AFTER)
+    }
+
     pub(crate) fn end(&mut self, next: Mono) {
-        (self.is_taken, self.next) = (false, next);
+        (self.taken, self.next) = (None, next);
     }
 }
 
@@ -79,8 +84,6 @@ pub struct Files {
     salvage: Option<(FileId, Option<Option<Remains>>)>,
     /// With the time of the finding, which is told for a second.
     bad_object: Option<(FileId, Mono)>,
-    /// When the worker was given the look that it has yet to answer.
-    look_given: Option<Mono>,
     /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
     version: u64,
     checked: Option<DiskStamp>,
@@ -164,7 +167,7 @@ impl Files {
             recorded,
             ..
         } = jobs;
-        let is_stuck = self.look_given.is_some_and(|given| now.since(given) > STUCK_AFTER);
+        let is_stuck = self.looking.is_stuck(now);
         let given_up: Vec<_> = match is_stuck {
             true => copies.iter().map(|it| it.file).chain(seals.iter().map(|it| it.id)).collect(),
             false => Vec::new(),
@@ -252,7 +255,6 @@ impl Files {
         match outcome {
             Outcome::Looked { damaged, bytes, space } => {
                 self.looking.end(now + LOOK_EVERY);
-                self.look_given = None;
                 self.on_damaged(damaged);
                 (self.bytes, self.space) = (bytes, space);
             }
@@ -320,7 +322,6 @@ impl Files {
 
     pub fn tick(&mut self, now: Mono, log: &Log, out: &mut Outbox) {
         if self.looking.take(now) {
-            self.look_given = Some(now);
             self.tasks.push(Task::Look(now));
         }
         self.bad_object.take_if(|(_, found)| now.since(*found) > 2 * RETRY);

@@ -1,0 +1,1 @@
+"""Gateways that are busy, or that can't do their work."""
