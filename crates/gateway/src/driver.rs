@@ -1,26 +1,23 @@
 //! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
-//! under load, one that writes the log, one for sealed files, one for power, four that read, and one that looks whether the disk works.
+//! under load, one for power, and the [`DiskThreads`].
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use nordlicht_core::disk::{Disk, WatchedDisk};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::message::sealed::ArchiveJob;
-use nordlicht_core::{Mono, Outbox, Role};
-use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
-use nordlicht_store::{Archive, Damage, Sealed, Store};
+use nordlicht_core::{Mono, Outbox};
+use nordlicht_runtime::{DeviceSocket, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
+use nordlicht_store::{Damage, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
-use crate::disk::Stored;
-use crate::disk::sealed::{Task, Worker, upload};
-use crate::disk::{Done, Read, Write, Writer};
+use crate::disk::sealed::Worker;
+use crate::disk::{Stored, Writer};
+use crate::disk_threads::DiskThreads;
 use crate::intake::pool::MOST_WORKERS;
 use crate::live::{Baselines, PowerFiles, PowerJob};
 use crate::pulse::Pulse;
@@ -28,13 +25,8 @@ use crate::sockets::{self, Reader};
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
 
-/// Beyond this, reads are dropped, and whoever asked asks again.
-const QUEUED_READS: usize = 2048;
 /// Beyond this, windows of power are not saved, and requests for them are dropped.
 const QUEUED_POWER_JOBS: usize = 1024;
-/// While the main thread is short of a core, sealing rests so many times as long as it has worked. A tenth of a core
-/// still gets it done.
-const SEALING_YIELDS: u32 = 9;
 /// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -147,8 +139,8 @@ fn serve(
             }
         }
         io.node.flush(&mut io.out);
-        io.dropped_reads += disk.submit(gateway.take_disk_work())?;
-        disk.must_yield.store(gateway.workload.is_short_of_cores(), Ordering::Relaxed);
+        io.dropped_reads += disk.submit(io.now(), gateway.take_disk_work())?;
+        gateway.limit_side_work(&disk.budget);
         match rest {
             Rest::None => {}
             Rest::Nap(nap) => io.node.wait(nap, &[]),
@@ -228,177 +220,4 @@ fn hand_over(batch: &RecvBatch, gateway: &mut Gateway, now: Mono, replies: &mut 
         gateway.on_datagrams(now, batch.joined(Reading::LEN), replies);
     }
     !batch.is_empty()
-}
-
-/// The reads in their order, each in its newest form. It holds up to `most` beside those in the `queue`.
-fn newest(queue: Receiver<Read>, most: usize) -> impl Iterator<Item = Read> {
-    let mut waiting = VecDeque::<Read>::new();
-    std::iter::from_fn(move || {
-        let first = if waiting.is_empty() { Some(queue.recv().ok()?) } else { None };
-        for read in first.into_iter().chain(queue.try_iter()).take(most - waiting.len()) {
-            match waiting.iter_mut().find(|earlier| read.replaces(earlier)) {
-                Some(earlier) => *earlier = read,
-                None => waiting.push_back(read),
-            }
-        }
-        waiting.pop_front()
-    })
-}
-
-fn yielding<T>(must_yield: &AtomicBool, work: impl FnOnce() -> T) -> T {
-    let (before, outcome) = (thread_time(), work());
-    if must_yield.load(Ordering::Relaxed) {
-        thread::sleep(SEALING_YIELDS * (thread_time() - before));
-    }
-    outcome
-}
-
-struct DiskThreads {
-    /// Bounded by the state machine, which stops taking readings when too many bytes wait.
-    writes: Sender<Vec<Write>>,
-    /// Repairs, offers, exports and recalls don't queue behind each other.
-    repairs: SyncSender<Read>,
-    listings: SyncSender<Read>,
-    queries: SyncSender<Read>,
-    looks: SyncSender<Read>,
-    recalls: SyncSender<Read>,
-    /// Bounded by the state machine too.
-    tasks: Sender<Task>,
-    uploads: Sender<ArchiveJob>,
-    done: Receiver<Done>,
-    /// Tells the thread for sealed files that the main thread needs its core.
-    must_yield: Arc<AtomicBool>,
-    /// Those that write.
-    threads: [JoinHandle<()>; 2],
-}
-
-impl DiskThreads {
-    fn start(
-        mut writer: Writer,
-        mut worker: Worker,
-        stored: &Stored,
-        archive: Option<Archive>,
-        node: &Handle,
-    ) -> Result<Self> {
-        let (finished, done) = mpsc::sync_channel(QUEUED_READS);
-        let deliver = {
-            let node = node.clone();
-            move |done: Done| match done {
-                Done::Send(to, message) => node.send(to, &message),
-                done => {
-                    // It fails only once the gateway has stopped.
-                    finished.send(done).ok();
-                    node.wake();
-                }
-            }
-        };
-        let start_reader = |name: &str, most| -> Result<SyncSender<Read>> {
-            let (reads, queue) = mpsc::sync_channel::<Read>(most);
-            let (stored, deliver) = (stored.clone(), deliver.clone());
-            let serve =
-                move || newest(queue, most).filter_map(|read| read.perform(&stored)).for_each(deliver);
-            thread::Builder::new().name(name.to_owned()).spawn(serve)?;
-            Ok(reads)
-        };
-        let (repairs, queries) =
-            (start_reader("repairs", QUEUED_READS)?, start_reader("queries", QUEUED_READS)?);
-        let recalls = start_reader("recalls", 1)?;
-        let listings = start_reader("listings", QUEUED_READS)?;
-        let looks = start_reader("looks", 1)?;
-        let (uploads, queue) = mpsc::channel();
-        let (sealed, report) = (stored.sealed.clone(), deliver.clone());
-        let send = move || {
-            queue.iter().for_each(|file| report(Done::Files(upload(archive.as_ref(), &sealed, file))))
-        };
-        thread::Builder::new().name("uploads".to_owned()).spawn(send)?;
-        let (tasks, queue) = mpsc::channel::<Task>();
-        let (report, must_yield) = (deliver.clone(), Arc::<AtomicBool>::default());
-        let yields = must_yield.clone();
-        let files = thread::Builder::new().name("sealed".to_owned()).spawn(move || {
-            loop {
-                let next = if worker.is_busy() { queue.try_recv() } else { queue.recv().map_err(Into::into) };
-                let outcome = match next {
-                    Ok(task) => worker.perform(task),
-                    Err(TryRecvError::Empty) => yielding(&yields, || worker.step()),
-                    Err(TryRecvError::Disconnected) => return,
-                };
-                outcome.map(Done::Files).into_iter().for_each(&report);
-            }
-        })?;
-        let (writes, queue) = mpsc::channel::<Vec<Write>>();
-        let log = thread::Builder::new().name("log".to_owned()).spawn(move || {
-            while let Ok(first) = queue.recv() {
-                writer.write(first.into_iter().chain(queue.try_iter().flatten()), &deliver);
-            }
-        })?;
-        Ok(Self {
-            writes,
-            repairs,
-            listings,
-            queries,
-            looks,
-            recalls,
-            tasks,
-            uploads,
-            done,
-            must_yield,
-            threads: [log, files],
-        })
-    }
-
-    /// Returns once nothing writes to the folder any more.
-    fn finish(self) {
-        let Self { writes, tasks, done, threads, .. } = self;
-        drop((writes, tasks, done));
-        threads.into_iter().for_each(|thread| drop(thread.join()));
-    }
-
-    /// Returns how many reads were dropped.
-    fn submit(&self, (writes, reads, tasks): (Vec<Write>, Vec<Read>, Vec<Task>)) -> Result<u64> {
-        for task in tasks {
-            let sent = match task {
-                Task::Upload(file) => self.uploads.send(file).ok(),
-                task => self.tasks.send(task).ok(),
-            };
-            sent.context("a thread for sealed files has ended")?;
-        }
-        if !writes.is_empty() {
-            self.writes.send(writes).ok().context("the log's thread has ended")?;
-        }
-        let dropped = reads.into_iter().map(|read| match &read {
-            Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
-            Read::Look(_) => self.looks.try_send(read).is_err(),
-            Read::Recount { .. } | Read::Tail { .. } => self.queries.try_send(read).is_err(),
-            Read::Offer { .. } | Read::Compare { .. } => self.listings.try_send(read).is_err(),
-            Read::Recall(_) => self.recalls.try_send(read).is_err(),
-            _ => self.repairs.try_send(read).is_err(),
-        });
-        Ok(dropped.map(u64::from).sum())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nordlicht_core::message::copy::Purpose;
-
-    use super::*;
-
-    #[test]
-    fn offers_that_are_repeated_faster_than_they_are_compared_do_not_pile_up() {
-        let (reads, queue) = mpsc::channel();
-        for (id, peer) in (0..300).zip([1, 2].into_iter().cycle()) {
-            for purpose in [Purpose::HandOver { id, boot: 0, map_version: 0 }, Purpose::Seal { attempt: 7 }] {
-                reads
-                    .send(Read::Compare { from: Role::Gateway.node(peer), purpose, spans: Vec::new() })
-                    .unwrap();
-            }
-        }
-        drop(reads);
-        let done = newest(queue, QUEUED_READS).map(|read| match read {
-            Read::Compare { from, purpose: Purpose::HandOver { id, .. }, .. } => (from.index, id),
-            Read::Compare { from, purpose: Purpose::Seal { attempt }, .. } => (from.index, attempt),
-            _ => unreachable!(),
-        });
-        assert_eq!(Vec::from_iter(done), [(1, 298), (1, 7), (2, 299), (2, 7)]);
-    }
 }

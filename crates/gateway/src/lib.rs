@@ -9,9 +9,11 @@
 //! | `disk` | The log, and the sealed files of older readings |
 //! | `live` | What the aggregators are told: totals, loads and power |
 
+pub mod budget;
 pub mod cli;
 mod counters;
 pub mod disk;
+mod disk_threads;
 mod driver;
 mod feeder;
 mod gateway;

@@ -22,6 +22,8 @@ const GAPS_LAST: Duration = Duration::from_secs(1);
 const SHARE_FROM: f64 = 0.5;
 /// The share of the time for which the thread has work, and waits for a core.
 const SHORT_OF_CORES: f64 = 0.1;
+/// A thread that waits for a core has time enough only while it is less busy than this. Placement takes 0.8 for full.
+const BUSY_WITH_TIME: f64 = 0.75;
 
 /// The thread's time since the gateway's start.
 #[derive(Clone, Copy, Default)]
@@ -123,9 +125,9 @@ impl Workload {
         self.load as f32
     }
 
-    /// Whether other threads' upkeep would take a core from more urgent work.
+    /// Whether side work would take a core from more urgent work.
     pub fn is_short_of_cores(&self) -> bool {
-        !self.has_rested() && self.busy - self.running > SHORT_OF_CORES
+        (!self.has_rested() || self.busy > BUSY_WITH_TIME) && self.busy - self.running > SHORT_OF_CORES
     }
 
     pub fn wants_threads(&self) -> bool {

@@ -3,6 +3,7 @@
 pub(crate) mod health;
 pub mod lacking;
 pub(crate) mod log;
+pub mod queue;
 pub mod recall;
 mod recount;
 pub mod roster;
@@ -262,22 +263,6 @@ impl Writer {
 }
 
 impl Read {
-    /// Whether this one makes an `earlier` one needless that has not begun. Offers are repeated until they are taken.
-    pub fn replaces(&self, earlier: &Self) -> bool {
-        let alike = |a: &Purpose, b: &Purpose| match (a, b) {
-            (Purpose::HandOver { .. }, Purpose::HandOver { .. }) => true,
-            (Purpose::Seal { attempt: a }, Purpose::Seal { attempt: b }) => a == b,
-            _ => false,
-        };
-        match (self, earlier) {
-            (Self::Offer { to: a, purpose, .. }, Self::Offer { to: b, purpose: other, .. })
-            | (Self::Compare { from: a, purpose, .. }, Self::Compare { from: b, purpose: other, .. }) => {
-                a == b && alike(purpose, other)
-            }
-            _ => false,
-        }
-    }
-
     /// A listing or comparison that fails has no result, and is asked for again.
     pub fn perform(self, stored: &Stored) -> Option<Done> {
         let reader = &stored.log;

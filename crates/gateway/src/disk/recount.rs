@@ -1,12 +1,17 @@
 //! Totals from the disk. Those of sealed files are the only ones that become final.
 
+use std::collections::BTreeMap;
 use std::io;
 
+use itertools::Itertools;
 use nordlicht_core::message::history::Recounted;
 use nordlicht_core::message::query::Recount;
-use nordlicht_store::{Span, count};
+use nordlicht_core::message::windows::FeederWindow;
+use nordlicht_store::{Block, RawPage, Span, count};
+use nordlicht_wire::{FeederId, Window};
 
 use crate::disk::Stored;
+use crate::feeder::Ledger;
 
 /// So that a large region takes little memory.
 const FEEDERS_AT_ONCE: usize = 16;
@@ -21,16 +26,36 @@ pub fn recount(stored: &Stored, question: Recount) -> io::Result<Recounted> {
     };
     let had_all = has_all()?;
     for some in feeders.chunks(FEEDERS_AT_ONCE).filter(|_| had_all) {
-        let mut blocks = stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?.blocks;
+        let RawPage { mut blocks, origins, .. } =
+            stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?;
         let unsealed = Vec::from_iter(some.iter().copied().filter(|it| logged.contains(it)));
         if !unsealed.is_empty() {
-            let page = stored.log.scan(&unsealed, windows.clone(), 0, usize::MAX)?;
-            blocks.extend(page.blocks.into_iter().map(Into::into));
+            let in_log = stored.log.scan(&unsealed, windows.clone(), 0, usize::MAX)?.blocks;
+            for (feeder, own) in BTreeMap::from_iter(in_log.into_iter().into_group_map_by(Block::feeder)) {
+                let is_only_in_log = origins.iter().all(|it| it.feeder != feeder);
+                match is_only_in_log.then(|| add_up(feeder, &own)).flatten() {
+                    Some(sums) => totals.extend(sums),
+                    None => blocks.extend(own.into_iter().map(Into::into)),
+                }
+            }
         }
         totals.extend(count(blocks)?);
     }
     let windows = (had_all && has_all()?).then_some(totals);
     Ok(Recounted { question, windows, damaged: stored.damaged() })
+}
+
+/// The totals of a log's blocks, as a live window gets them: from the sums that each block states, with no reading
+/// decoded. None if a slot has two readings.
+fn add_up(feeder: FeederId, blocks: &[Block]) -> Option<Vec<FeederWindow>> {
+    let mut ledger = Ledger::default();
+    let are_disjoint = blocks.iter().all(|block| !ledger.merge(block).overlaps);
+    let totals = ledger.since(Window(0)).map(|(window, entry)| FeederWindow {
+        feeder,
+        window,
+        totals: entry.totals(),
+    });
+    are_disjoint.then(|| totals.collect())
 }
 
 #[cfg(test)]
@@ -40,7 +65,7 @@ mod tests {
     use nordlicht_core::catalogue::FileId;
     use nordlicht_core::disk::MemoryDisk;
     use nordlicht_store::{Encoder, Row, Sealed, Store};
-    use nordlicht_wire::Values;
+    use nordlicht_wire::{Interval, Values};
 
     use super::*;
 
@@ -54,6 +79,16 @@ mod tests {
     fn commit(store: &mut Store, rows: &[Row]) {
         store.append(Encoder::default().encode(7, rows));
         store.commit().unwrap();
+    }
+
+    #[test]
+    fn a_log_is_added_up_without_decoding_and_counts_as_its_decoded_readings_do() {
+        let fast = |offset_ms| Row { offset_ms, interval: Interval::Ms100, ..row((9, 50_000)) };
+        let commits =
+            [vec![row((0, 50_000)), fast(0)], vec![row((1, 50_000)), fast(100)], vec![row((1, 49_000))]];
+        let blocks = commits.map(|rows| Encoder::default().encode(7, &rows));
+        assert_eq!(add_up(7, &blocks[..2]), count(blocks[..2].to_vec()).ok());
+        assert_eq!(add_up(7, &blocks), None, "a slot has two readings");
     }
 
     #[test]

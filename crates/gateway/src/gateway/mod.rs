@@ -30,6 +30,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::MasterKeys;
 
 use self::rhythm::{BEATS_A_SECOND, Beat, ROUND, Rhythm};
+use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::disk::health::{DiskHealth, Trouble};
 use crate::disk::log::Log;
@@ -332,6 +333,11 @@ impl Gateway {
             self.log.writes.iter().rposition(|write| !matches!(write, Write::Append(_) | Write::Unite(..)));
         let writes = self.log.writes.drain(..ready.map_or(0, |last| last + 1)).collect();
         (writes, std::mem::take(&mut self.reads), std::mem::take(&mut self.files.tasks))
+    }
+
+    /// Call it after each turn.
+    pub fn limit_side_work(&self, budget: &Budget) {
+        budget.follow(self.workload.account.ran, self.workload.is_short_of_cores());
     }
 
     /// What its [`crate::live::PowerFiles`] are to do. Until the first call it takes it that there are none.

@@ -16,7 +16,7 @@ const MOST_WANTS: usize = 100_000;
 const MOST_ABSORBED: usize = 200_000;
 /// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
 const PAGES_IN_FLIGHT: usize = 4;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A query that names so many blocks takes no more feeders.
 const MOST_HELD: usize = 2048;
 

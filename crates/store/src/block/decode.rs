@@ -15,11 +15,21 @@ const TIMINGS: u16 = CARRIED << 1;
 impl Block {
     /// Appends the rows in the order of the planes and their seats, or on damage nothing.
     pub fn rows(&self, out: &mut Vec<Row>) -> Result<(), Damage> {
-        let before = out.len();
         out.reserve(self.readings as usize);
-        let seat = |index| Seat { feeder: self.feeder, index };
+        self.chosen_rows(|_| true, out)
+    }
+
+    /// The same for the `chosen` seats.
+    pub(super) fn chosen_rows(
+        &self,
+        chosen: impl Fn(SeatId) -> bool,
+        out: &mut Vec<Row>,
+    ) -> Result<(), Damage> {
+        let (before, seat) = (out.len(), |index| Seat { feeder: self.feeder, index });
         self.visit(|place, index, timing, values| {
-            out.push(row(self.span, place, seat(index), timing, values))
+            if chosen(index) {
+                out.push(row(self.span, place, seat(index), timing, values));
+            }
         })
         .inspect_err(|_| out.truncate(before))
     }

@@ -129,8 +129,7 @@ impl Block {
             return Unpacker::default().rows(&bytes, chosen, rows);
         }
         let block = Self::parse(bytes)?;
-        block.rows(rows)?;
-        rows.retain(|row| chosen(row.seat));
+        block.chosen_rows(chosen, rows)?;
         Ok(block.feeder)
     }
 

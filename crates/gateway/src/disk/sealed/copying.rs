@@ -18,7 +18,7 @@ const BYTES_FROM_ONE: u64 = 4 << 20;
 const BYTES_FROM_ALL: u64 = 12 << 20;
 const MOST_TRANSFERS: usize = 64;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 struct Transfer {
     job: CopyJob,

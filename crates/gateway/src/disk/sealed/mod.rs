@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use copying::Copying;
+pub(crate) use copying::GIVE_UP_AFTER;
 use memos::Memos;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::disk::Space;
