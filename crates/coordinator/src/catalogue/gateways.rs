@@ -15,6 +15,8 @@ use nordlicht_state::Cluster;
 use nordlicht_wire::Window;
 
 const REPORT_LIFE: Duration = Duration::from_secs(1);
+/// A restart takes less, and has its gateway's old readings sealed anyway, with no stand-in that must fetch them.
+const MISSED_AFTER: Duration = Duration::from_secs(20);
 /// How often the logs' lengths go into the catalogue, for coordinators that have restarted to compare with.
 const SAVED_EVERY_US: u64 = 2_000_000;
 
@@ -105,7 +107,9 @@ pub struct State<'a> {
     pub present: Option<&'a GatewayReport>,
     /// Only if it is present.
     pub progress: Option<&'a Progress>,
-    /// It has not been present for so long that others have to take its place.
+    /// It has not been present for so long that the readings of its log need another second copy.
+    is_missed: bool,
+    /// The same for its sealed files, of which there are far more.
     pub is_lost: bool,
     pub is_draining: bool,
 }
@@ -161,6 +165,11 @@ impl<'a> States<'a> {
     pub fn are_safe(&self, holders: impl Iterator<Item = u16>) -> bool {
         let mut sites = holders.filter(|it| self.stays(*it)).map(|it| self.site(it));
         sites.next().is_some_and(|first| sites.any(|other| other != first || !self.several_sites))
+    }
+
+    /// The same for the holders of a log's readings.
+    pub fn are_logs_safe(&self, holders: &[u16]) -> bool {
+        self.are_safe(holders.iter().copied().filter(|it| self.all.get(it).is_some_and(|it| !it.is_missed)))
     }
 
     /// Whether `gateway` adds a second site to these holders, in a cluster that is to keep several.
@@ -302,6 +311,7 @@ impl Gateways {
                     .progress
                     .as_ref()
                     .filter(|it| present.is_some_and(|now| now.stamp == it.stamp)),
+                is_missed: present.is_none() && now.since(gateway.away_since) >= MISSED_AFTER,
                 is_lost: present.is_none() && now.since(gateway.away_since) >= repair_after,
                 is_draining: cluster.draining.contains(&node),
             };

@@ -28,7 +28,7 @@ pub fn knows_every_file(surveys: &Surveys, cluster: &Cluster, states: &States) -
 /// gateway has all of, among `all` the feeder's tenures, can be counted only from a file.
 pub fn needs_a_file(tenure: &Tenure, all: &[Tenure], states: &States) -> bool {
     let others = || all.iter().filter(|other| overlap(&other.windows, &tenure.windows));
-    !states.are_safe(tenure.holders.iter().copied())
+    !states.are_logs_safe(&tenure.holders)
         || !tenure.holders.iter().any(|holder| others().all(|other| other.holders.contains(holder)))
 }
 
