@@ -72,6 +72,9 @@ pub struct SeatTable {
 }
 
 impl SeatTable {
+    /// The largest table takes so much in a message: that of a full feeder, on which each seat has a term of its own.
+    pub const MOST_BYTES: usize = 28 << 24;
+
     pub fn seats(&self) -> u32 {
         self.ids.count()
     }
@@ -175,4 +178,19 @@ impl SeatTable {
 
 pub(super) fn revision(seats: u32, open: u32) -> u64 {
     u64::from(seats) + u64::from(seats.saturating_sub(open))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_table_of_a_full_feeder_takes_more_than_the_most_bytes() {
+        let (seats, far_ahead) = (1000, Window(1 << 40));
+        let ids = Ids::from_iter((0..seats).map(|it| DeviceId::MAX - 7 * it));
+        let term = |seat| ((1 << 24) - seat, Term { from: far_ahead, until: Window::NEVER, moved: true });
+        let table = SeatTable { ids, terms: (0..seats).map(term).collect() };
+        let for_each_seat = postcard::to_stdvec(&table).unwrap().len().div_ceil(seats as usize);
+        assert!(for_each_seat << 24 <= SeatTable::MOST_BYTES, "{for_each_seat} bytes for each seat");
+    }
 }

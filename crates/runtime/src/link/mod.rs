@@ -29,6 +29,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use nordlicht_core::message::encoding;
 use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
 pub use operator::{ask_coordinator, show_token, show_token_to};
 pub use receiver::Receiver;
@@ -48,7 +49,8 @@ use crate::drill::{Drill, Fate};
 use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker};
 
 /// The largest bulk message, encoded.
-pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
+const _: () = assert!(SeatTable::MOST_BYTES < MAX_MESSAGE_BYTES, "a feeder's table travels as one message");
 const KEPT_BYTES: usize = 32 << 10;
 const NO_MAP: u64 = u64::MAX;
 
