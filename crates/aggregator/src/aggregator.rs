@@ -397,7 +397,8 @@ impl Aggregator {
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.
-    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, regions, made }: Publish) {
+    fn on_publish(&mut self, now: Mono, from: NodeId, publish: Publish) {
+        let Publish { boot, regions, made, .. } = publish.with_whole_watermarks();
         let (Some(time), Some(fleet)) = (self.follow(now), &self.fleet) else { return };
         let mut has_gap = false;
         for part in regions {

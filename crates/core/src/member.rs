@@ -310,6 +310,7 @@ impl Member {
     /// A gateway's part goes by itself, and more often than its counters.
     pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
         self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
+        let agreed_from = std::mem::take(&mut report.reached.agreed_from);
         let brief = Report {
             gateway: report.gateway.take(),
             aggregator: report.aggregator.clone(),
@@ -321,6 +322,7 @@ impl Member {
                 .into_iter()
                 .collect(),
             version: crate::release(),
+            reached: Reached { agreed_from, ..Reached::default() }.into(),
             ..Report::default()
         };
         if self.me.role == Role::Relay {

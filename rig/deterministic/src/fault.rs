@@ -32,6 +32,8 @@ pub enum Fault {
     },
     /// A firewall drops the node's TCP, and lets its UDP pass.
     NoStreams(NodeId, Ways),
+    /// No gateway can fetch readings of over this age from another, so refills stop there.
+    NoOldPages(Micros),
     /// Everywhere: this percentage of datagrams is lost, and as many are repeated or held back.
     BadWeather(u32),
     /// Each datagram from the field reaches its gateway so many times, within 600 ms.

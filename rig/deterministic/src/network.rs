@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{Lane, Message, Role};
+use nordlicht_wire::Window;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::constants::WALL_AT_START_US;
 use crate::fault::{Fault, Ways};
 use crate::party::{End, Party};
 use crate::{MS, Micros};
@@ -80,10 +83,17 @@ impl Network {
             self.faults.iter().find_map(|it| if let Fault::BadWeather(p) = it { Some(*p) } else { None });
         let mut strikes =
             |one_in: u32| weather.is_some_and(|percent| self.rng.random_ratio(percent, 100 * one_in));
-        if matches!(&payload, Payload::Message(message) if message.lane() == Lane::Bulk) {
+        if let Payload::Message(message) = &payload
+            && message.lane() == Lane::Bulk
+        {
             let is_blocked = |fault: &Fault| match *fault {
                 Fault::NoStreams(node, ways) => {
                     from == End::Node(node) && ways != Ways::In || to == End::Node(node) && ways != Ways::Out
+                }
+                Fault::NoOldPages(age) => {
+                    let is_old = |end: Window| end.start_ms() * MS + age < WALL_AT_START_US + self.now;
+                    Party::Role(Role::Gateway).includes(from)
+                        && matches!(&**message, Message::Query(QueryMessage::Blocks { windows, .. }) if is_old(windows.end))
                 }
                 _ => false,
             };

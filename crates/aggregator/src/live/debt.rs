@@ -2,7 +2,7 @@
 //!
 //! An unbroken stream proves only that this aggregator has what one gateway has published since its start. What was
 //! published before that, or by a former owner, is owed until the owner says in that same stream that the feeder equals
-//! its copy. A feeder at rest has no debt, and costs nothing.
+//! its copy. The owner says so of ever older windows, as a new copy is refilled. A feeder at rest has no debt, and costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -74,6 +74,21 @@ impl Gap {
     fn lack(&mut self, windows: &Range<Window>) {
         widen(&mut self.lacking, windows);
     }
+
+    /// The owner has published every window from `compared_from` on, and its stream has no break from `whole_from` on.
+    fn close_from(&mut self, compared_from: Window, whole_from: Window) {
+        let from = compared_from.max(whole_from);
+        self.away_until = self.away_until.map(|end| end.min(compared_from)).filter(|end| *end > self.until);
+        self.until = self.until.min(from);
+        self.formers.values_mut().for_each(|until| *until = from.min(*until));
+        cut(&mut self.lacking, from);
+        cut(&mut self.undated, compared_from);
+    }
+}
+
+/// Keeps what lies before `end`.
+fn cut(known: &mut Option<Range<Window>>, end: Window) {
+    *known = known.take().map(|it| it.start..it.end.min(end)).filter(|it| !it.is_empty());
 }
 
 fn widen(known: &mut Option<Range<Window>>, more: &Range<Window>) {
@@ -274,19 +289,28 @@ impl Debt {
         let (owner, kept_from) = (&streams[&placed.owner], republished_from(window));
         // Other feeders may have moved since a word was sent.
         let epochs = &(placed.epoch..=epoch);
-        let is_withheld = owner.word(now, epochs)?.withheld.iter().any(|(named, _)| *named == feeder);
-        owner.has_cleared(feeder, now, epochs)?;
-        if let Some(windows) = self.withheld.take_if(|_| !is_withheld).filter(|it| it.start < kept_from) {
+        let word = owner.word(now, epochs)?;
+        let cleared_from = word.cleared_from(feeder)?;
+        let is_compared = cleared_from == Window(0);
+        // Earlier windows may leave the owner's ledger without having been compared.
+        let compared_from = if is_compared { cleared_from } else { cleared_from.max(kept_from) };
+        let still_withheld = word.withheld.iter().find(|(named, _)| *named == feeder).map(|(_, it)| it.end);
+        let withheld_until = compared_from.max(still_withheld.unwrap_or_default());
+        if let Some(windows) =
+            self.withheld.as_ref().filter(|it| it.start < kept_from && withheld_until < kept_from)
+        {
             self.unfilled = self.unfilled.max(Some(windows.end.min(kept_from)));
         }
+        cut(&mut self.withheld, withheld_until);
         // Until the catalogue has checked a boot, nobody knows what the gateway has lost.
         let cleared = |gateway: &u16| {
             let checked = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
             let feed = streams.get(gateway).filter(|feed| checked.is_none() || checked == feed.boot())?;
-            feed.has_cleared(feeder, now, epochs)
+            // What the owner has needs no passing on.
+            if *gateway == placed.owner { Some(word.time) } else { feed.has_cleared(feeder, now, epochs) }
         };
         let (compared, recent) = (cleared(&placed.owner)?, kept_from..Window::NEVER);
-        let is_refilled = owner.whole_from <= window.minus(HORIZON_WINDOWS);
+        let is_refilled = is_compared && owner.whole_from <= window.minus(HORIZON_WINDOWS);
         let is_gathered = |gap: &Gap| gap.gathered.is_some_and(|at| at <= compared);
 
         // An earlier life may have shown what a former holder has yet to hand over. Nobody waits for one that is away.
@@ -295,7 +319,7 @@ impl Debt {
         if let Some(from) = &mut self.restoring
             && (self.gap.as_ref().is_none_or(is_gathered) || catalogue.holders(feeder, &recent).any(is_away))
         {
-            *from = owner.whole_from.max(kept_from).min(*from);
+            *from = owner.whole_from.max(compared_from).max(kept_from).min(*from);
             restored = self.restoring.take_if(|_| is_refilled);
         }
 
@@ -309,10 +333,12 @@ impl Debt {
             gap.gathered = sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
         }
         if is_gathered(gap) {
-            if is_refilled && gap.lacking.iter().chain(&gap.elsewhere).any(|it| it.start < kept_from) {
+            let unheard = gap.formers.keys().filter_map(|it| Some(streams.get(it)?.lacks_from(now, window)));
+            let lacking = gap.lacking.iter().chain(&gap.elsewhere).map(|it| it.start);
+            if is_refilled && lacking.chain(unheard).any(|from| from < kept_from) {
                 self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
             }
-            (gap.until, gap.undated, gap.away_until) = (gap.until.min(owner.whole_from), None, None);
+            gap.close_from(compared_from, owner.whole_from);
             if self.gap.take_if(|_| is_refilled).is_some() {
                 self.handed_on = catalogue.tenures(feeder).iter().rev().skip(1).cloned().collect();
                 // One that is about to end gets no later end than this.

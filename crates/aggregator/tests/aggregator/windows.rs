@@ -221,7 +221,12 @@ fn only_gateways_publish() {
     let time = ClusterTime(world.window().start_ms() * 1_000);
     let watermark = Watermark { time, epoch: 1, ..Watermark::default() };
     let regions = vec![RegionWindows { region: 0, seq: 1, refilled: 0, windows, watermark }];
-    let publish = WindowsMessage::Publish(Publish { boot: 0, regions, made: Default::default() });
+    let publish = WindowsMessage::Publish(Publish {
+        boot: 0,
+        regions,
+        made: Default::default(),
+        compared_from: Default::default(),
+    });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

@@ -529,7 +529,12 @@ impl World {
         if !self.cuts.contains(&(gateway, index)) {
             let by_receiver = self.replicas[index].as_ref().map(|replica| (replica.boot, self.now));
             let made = Trailer(Some(Made { earliest: time, by_receiver }));
-            let publish = WindowsMessage::Publish(Publish { boot: 0, regions, made });
+            let publish = WindowsMessage::Publish(Publish {
+                boot: 0,
+                regions,
+                made,
+                compared_from: Default::default(),
+            });
             report.reached.made = Trailer(Some(Made { earliest: time, by_receiver }));
             let report = MemberMessage::Report(report);
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use nordlicht_core::catalogue::{
     Change, CheckedDisk, CheckedLog, DiskStamp, FileId, Restart, SavedLog, settled_before,
 };
-use nordlicht_core::message::member::{GatewayReport, LogReport};
+use nordlicht_core::message::member::{AgreedFrom, GatewayReport, LogReport};
 use nordlicht_core::message::sealed::Progress;
 use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
 use nordlicht_state::Cluster;
@@ -87,6 +87,8 @@ struct Gateway {
     /// Since when its copies have not counted, as far as this coordinator has seen.
     away_since: Mono,
     heard: Option<Heard>,
+    /// It came with that report.
+    agreed_from: AgreedFrom,
     progress: Option<Progress>,
     inventory: Option<(DiskStamp, Arc<Vec<FileId>>)>,
 }
@@ -105,6 +107,8 @@ pub struct State<'a> {
     is_running: bool,
     /// Its last word, if it runs and the catalogue has checked its disk as it is. Only then do its copies count.
     pub present: Option<&'a GatewayReport>,
+    /// It came with that word.
+    pub agreed_from: &'a AgreedFrom,
     /// Only if it is present.
     pub progress: Option<&'a Progress>,
     /// It has not been present for so long that the readings of its log need another second copy.
@@ -201,7 +205,13 @@ impl Gateways {
         }
     }
 
-    pub fn on_report(&mut self, now: Mono, index: u16, report: &GatewayReport, cluster: &Cluster) {
+    pub fn on_report(
+        &mut self,
+        now: Mono,
+        index: u16,
+        (report, agreed_from): (&GatewayReport, AgreedFrom),
+        cluster: &Cluster,
+    ) {
         let Some(gateway) = self.all.get_mut(&index) else { return };
         let (boot, checked) = (report.stamp.boot, cluster.catalogue.disks.get(&index));
         let checked_boot = checked.map(|disk| disk.stamp.boot);
@@ -222,6 +232,7 @@ impl Gateways {
             ),
         };
         let start = start.filter(|_| checked_boot != Some(boot));
+        gateway.agreed_from = agreed_from;
         gateway.heard = Some(Heard { at: now, report: report.clone(), former_boot, checked_boot, start });
         if cluster.catalogue.has_checked(index, report.stamp) && !cluster.catalogue.is_unchecked(index) {
             (gateway.away_since, gateway.inventory) = (now, None);
@@ -307,6 +318,7 @@ impl Gateways {
                 machine: info.peer.ip(),
                 is_running,
                 present,
+                agreed_from: &gateway.agreed_from,
                 progress: gateway
                     .progress
                     .as_ref()

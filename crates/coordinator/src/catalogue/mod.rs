@@ -20,7 +20,7 @@ use gateways::Gateways;
 use inventories::{Inventories, Told};
 use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
-use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::member::{AgreedFrom, GatewayReport};
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_state::{Cluster, Command, Format, RecoveryAction, RecoveryStep, State};
@@ -112,7 +112,13 @@ impl History {
         self.gateways.on_cluster(now, cluster);
     }
 
-    pub fn on_report(&mut self, now: Mono, gateway: u16, report: &GatewayReport, cluster: &Cluster) {
+    pub fn on_report(
+        &mut self,
+        now: Mono,
+        gateway: u16,
+        report: (&GatewayReport, AgreedFrom),
+        cluster: &Cluster,
+    ) {
         self.gateways.on_report(now, gateway, report, cluster);
     }
 

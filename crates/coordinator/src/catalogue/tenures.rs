@@ -18,7 +18,7 @@ const AHEAD_WINDOWS: u64 = 10;
 pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
     let (catalogue, from) = (&cluster.catalogue, settled_before(at.window().plus(AHEAD_WINDOWS)));
     let mut gathered = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
-    let mut vouched = BTreeMap::<u16, Vec<FeederId>>::new();
+    let mut vouched = BTreeMap::<(u16, Window), Vec<FeederId>>::new();
     let mut awaited = BTreeMap::<u16, (Range<Window>, Vec<FeederId>)>::new();
     // For each awaited gateway, how many feeders have all that it has.
     let returning =
@@ -57,13 +57,16 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
             gathered.entry(gateways).or_default().push(feeder);
         }
     };
-    for (owner, _, report) in states.all_present() {
+    for (owner, state, report) in states.all_present() {
         for entry in &report.owned {
             let Some(placement) = cluster.map.placement(entry.feeder) else { continue };
             let copy = states.present(placement.copy).map(|copy| copy.stamp.boot);
-            if placement.owner != owner || !copy.is_some_and(|boot| report.agrees(entry, placement, boot)) {
+            let is_compared = copy.is_some_and(|boot| report.has_compared(entry, placement, boot));
+            let agreed_from =
+                if entry.agreed { Some(from) } else { state.agreed_from.get(&entry.feeder).copied() };
+            let Some(agreed_from) = agreed_from.filter(|_| placement.owner == owner && is_compared) else {
                 continue;
-            }
+            };
             let has_all_of = |gateway: &u16| {
                 let boot = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
                 let mut offers =
@@ -71,10 +74,15 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
                 [owner, placement.copy].contains(gateway)
                     || offers.any(|it| it.map_version >= placement.epoch)
             };
-            for doubt in catalogue.unvouched.iter().filter(|it| it.windows.end > from) {
-                if doubt.feeders.binary_search(&entry.feeder).is_ok() && has_all_of(&doubt.witness) {
-                    vouched.entry(doubt.witness).or_default().push(entry.feeder);
+            for doubt in &catalogue.unvouched {
+                let from = vouched_from(&doubt.windows, agreed_from, from);
+                let is_named = doubt.feeders.binary_search(&entry.feeder).is_ok();
+                if doubt.windows.end > from && is_named && has_all_of(&doubt.witness) {
+                    vouched.entry((doubt.witness, from)).or_default().push(entry.feeder);
                 }
+            }
+            if !entry.agreed {
+                continue;
             }
             returning.iter_mut().for_each(|(gateway, feeders)| *feeders += usize::from(has_all_of(gateway)));
             gather(entry.feeder, &has_all_of);
@@ -91,7 +99,11 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
             }
         }
     }
-    changes.extend(vouched.into_iter().map(|(witness, feeders)| Change::Vouched { from, witness, feeders }));
+    changes.extend(vouched.into_iter().map(|((witness, from), feeders)| Change::Vouched {
+        from,
+        witness,
+        feeders,
+    }));
     returning.retain(|_, feeders| *feeders == cluster.map.placements.len());
     changes.extend(returning.into_keys().map(|gateway| Change::Returned { gateway, from }));
     changes.extend(awaited.into_iter().map(|(gateway, (windows, feeders))| Change::Awaited {
@@ -104,6 +116,16 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
         gateways,
         feeders,
     }));
+}
+
+/// From where a doubt ends, if owner and copy agree from one window on, and their ledgers reach back to the other.
+/// Many feeders get the same answer, so that a doubt falls into few parts.
+fn vouched_from(doubt: &Range<Window>, agreed_from: Window, ledgers_from: Window) -> Window {
+    match agreed_from {
+        _ if agreed_from <= ledgers_from => ledgers_from,
+        _ if agreed_from <= doubt.start => doubt.start,
+        _ => Window(agreed_from.0.next_multiple_of(SPAN_WINDOWS)),
+    }
 }
 
 /// Ends the tenure of a replaced pair, once one of the two is known to confirm no more of its commits.

@@ -67,7 +67,12 @@ impl Planner {
                     }
                 } else if let (Role::Gateway, Some(gateway)) = (from.role, report.gateway) {
                     let saved_roster = report.gauges.get(ROSTER_SAVED).map(|version| *version as u64);
-                    self.history.on_report(now, from.index, &gateway, cluster);
+                    self.history.on_report(
+                        now,
+                        from.index,
+                        (&gateway, report.reached.agreed_from.0),
+                        cluster,
+                    );
                     self.watch.on_report(now, from, (gateway, saved_roster), cluster);
                 } else if let (Role::Aggregator, Some(regions)) = (from.role, report.aggregator) {
                     self.history.on_aggregator(from.index, report.disk_failed);

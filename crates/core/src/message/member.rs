@@ -300,6 +300,9 @@ pub struct Report {
     pub reached: Box<Reached>,
 }
 
+/// For the feeders that a gateway owns and that have not `agreed`: the first window from which on they do, if there is one.
+pub type AgreedFrom = BTreeMap<FeederId, Window>;
+
 /// What a relay's devices say of it in their hellos, to it or to their other relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reached {
@@ -319,6 +322,8 @@ pub struct Reached {
     pub confirmation: Trailer<Confirmation>,
     /// The date of the whole report, which every node but a coordinator gives the aggregators. Release 0.6.0 sends none.
     pub made: Trailer<Option<Made>>,
+    /// It belongs to a [`GatewayReport`], which can't end in a trailer.
+    pub agreed_from: Trailer<AgreedFrom>,
 }
 
 /// Whether a relay's devices have confirmed its welcomes, since its start.
@@ -476,8 +481,11 @@ impl GatewayReport {
 
     /// Whether one of its entries says that the feeder, as it is placed, is the same on this boot of its copy.
     pub fn agrees(&self, entry: &FeederReport, placement: &Placement, copy_boot: u64) -> bool {
-        entry.agreed
-            && entry.epoch == placement.epoch
-            && self.copy_boots.get(&placement.copy) == Some(&copy_boot)
+        entry.agreed && self.has_compared(entry, placement, copy_boot)
+    }
+
+    /// Whether the entry speaks of the feeder as it is placed, and of this boot of its copy.
+    pub fn has_compared(&self, entry: &FeederReport, placement: &Placement, copy_boot: u64) -> bool {
+        entry.epoch == placement.epoch && self.copy_boots.get(&placement.copy) == Some(&copy_boot)
     }
 }

@@ -36,6 +36,18 @@ pub struct Publish {
     pub regions: Vec<RegionWindows>,
     /// A gateway of release 0.6.0 sends none.
     pub made: Trailer<Option<Made>>,
+    /// For each of the `regions`, its watermark's `compared_from`. Release 0.6.0 sends and reads none.
+    pub compared_from: Trailer<Vec<Vec<(FeederId, Window)>>>,
+}
+
+impl Publish {
+    /// Moves the trailer into the watermarks that it belongs to.
+    pub fn with_whole_watermarks(mut self) -> Self {
+        for (part, compared_from) in self.regions.iter_mut().zip(std::mem::take(&mut self.compared_from.0)) {
+            part.watermark.compared_from = compared_from;
+        }
+        self
+    }
 }
 
 /// A gap in `seq`, or a new boot, means that some were lost.
@@ -60,6 +72,10 @@ pub struct Watermark {
     /// In rising order, the feeders that it owns and whose copy may differ, and those of which it may have readings
     /// that their owner lacks. Of every other feeder that it owns, it has published all that the two hold.
     pub uncompared: Vec<FeederId>,
+    /// In the order of feeders: those of the `uncompared` that it owns and that are so only before some window, with that window.
+    /// It travels in the trailer of its [`Publish`].
+    #[serde(skip)]
+    pub compared_from: Vec<(FeederId, Window)>,
     /// In rising order, the feeders that it has handed over, and still saves readings of, or has acked ones to publish.
     pub parting: Vec<FeederId>,
     /// The commits that it has just saved for others, or not yet passed on. A former owner publishes its own.
@@ -76,6 +92,15 @@ impl Watermark {
     /// Whether the gateway may have acked readings that it has neither published nor named as `withheld` yet.
     pub fn may_withhold(&self) -> bool {
         !self.uncompared.is_empty() || !self.parting.is_empty()
+    }
+
+    /// The first window from which on the gateway has nothing of a feeder left to compare or pass on.
+    pub fn cleared_from(&self, feeder: FeederId) -> Option<Window> {
+        if self.uncompared.binary_search(&feeder).is_err() {
+            return Some(Window(0));
+        }
+        let place = self.compared_from.binary_search_by_key(&feeder, |(feeder, _)| *feeder).ok()?;
+        Some(self.compared_from[place].1)
     }
 
     pub fn names_a_feeder(&self) -> bool {

@@ -49,6 +49,11 @@ impl Agreement {
         self.full == FullComparison::Done && self.unsettled.is_empty()
     }
 
+    /// The first window from which on it has nothing left to compare. A refill begins with the newest, and so moves this back.
+    pub fn settled_from(&self) -> Option<Window> {
+        (self.full == FullComparison::Done).then(|| self.unsettled.last().map_or(Window(0), |it| it.plus(1)))
+    }
+
     /// Whether the copy may lack readings of this window that an earlier commit has found on two disks.
     pub fn doubts(&self, window: Window) -> bool {
         self.full != FullComparison::Done || self.unsettled.contains(&window)

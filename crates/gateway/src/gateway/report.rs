@@ -1,13 +1,15 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
-use nordlicht_core::message::member::{FeederReport, GatewayReport, LogReport, Report};
+use nordlicht_core::message::member::{AgreedFrom, FeederReport, GatewayReport, LogReport, Report};
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::message::recovery::{ROSTER_IS_FOREIGN, ROSTER_SAVED};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_wire::Window;
 
 use super::Gateway;
 use crate::counters::Counters;
-use crate::feeder::{self, Feeder};
+use crate::feeder::{self, Feeder, Owned};
 use crate::replication::offers::Scope;
 use crate::saved_roster::Standing;
 
@@ -36,6 +38,10 @@ impl Gateway {
                 matches!(feeder.role, feeder::Role::Copy(_)) && !feeder.unshared.windows.is_empty();
             let is_uncompared = copy_may_differ || usize::from(id) < placed && (is_on_offer || has_unshared);
             word.uncompared.extend(is_uncompared.then_some(id));
+            let is_refilling =
+                |it: &&Owned| is_uncompared && !is_on_offer && !silent.contains(&it.placement.copy);
+            let settled_from = taking.filter(is_refilling).and_then(|it| it.agreement.settled_from());
+            word.compared_from.extend(settled_from.map(|from| (id, from)));
             let owes_totals = taking.is_none() && feeder.withheld.has_unnamed(now);
             word.parting.extend((feeder.role.handing_over_since().is_some() || owes_totals).then_some(id));
             word.withheld.extend(feeder.withheld.name(now, floor, taking.is_some()).map(|it| (id, it)));
@@ -49,10 +55,18 @@ impl Gateway {
         let per_s = |count: u32| (count as f32 / seconds) as u32;
         let (silent, mending) =
             (self.replication.unreachable(now), self.fetcher.feeders(self.feeders.floor()));
+        let mut agreed_from = AgreedFrom::new();
         let owned = self.feeders.all_owned().map(|owned| {
             let (feeder, copy) = (owned.feeder, owned.placement.copy);
+            let is_comparable = !silent.contains(&copy)
+                && !self.doubt.awaits(copy)
+                && self.offers.owed(copy) != Some(Scope::Shared);
             // A third gateway may offer for ever what its disk can't give.
-            let agreed = owned.is_agreed() && !mending.contains(&(feeder, copy));
+            let fetched_from = mending.get(&(feeder, copy)).copied().unwrap_or_default();
+            let from =
+                owned.agreement.settled_from().filter(|_| is_comparable).map(|it| it.max(fetched_from));
+            let agreed = from == Some(Window(0));
+            agreed_from.extend(from.filter(|_| !agreed).map(|from| (feeder, from)));
             let [accepted, backlog] =
                 [&mut owned.intake.accepted, &mut owned.intake.backlog].map(std::mem::take);
             FeederReport {
@@ -61,10 +75,7 @@ impl Gateway {
                 offered_per_s: per_s(std::mem::take(&mut owned.offered)),
                 accepted_per_s: per_s(accepted),
                 backlog_per_s: per_s(backlog),
-                agreed: agreed
-                    && !silent.contains(&copy)
-                    && !self.doubt.awaits(copy)
-                    && self.offers.owed(copy) != Some(Scope::Shared),
+                agreed,
             }
         });
         let owned: Vec<FeederReport> = owned.collect();
@@ -121,6 +132,7 @@ impl Gateway {
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
+        report.reached.agreed_from = Trailer(agreed_from);
         report.reached.heard = self.live.heard[..].into();
         report.counters.insert("gateway_damaged_blocks".to_owned(), self.files.stamp.damaged);
         report.counters.insert("gateway_copied_bytes".to_owned(), self.files.copied_bytes());

@@ -146,7 +146,11 @@ impl Publisher {
                 }
             }
             if !regions.is_empty() {
-                let publish = Publish { boot: self.boot, regions, made: Trailer(Some(made(*id))) };
+                let compared_from =
+                    regions.iter_mut().map(|it| std::mem::take(&mut it.watermark.compared_from));
+                let compared_from = Trailer(compared_from.collect());
+                let publish =
+                    Publish { boot: self.boot, regions, made: Trailer(Some(made(*id))), compared_from };
                 out.send(*id, Message::Windows(WindowsMessage::Publish(publish)));
             }
         }
@@ -158,6 +162,7 @@ impl Publisher {
             *watermark = Watermark { time: all.time, epoch: watermark.epoch, ..Watermark::default() };
         }
         all.uncompared.iter().for_each(|&it| self.add(it, |to| to.watermark.uncompared.push(it)));
+        all.compared_from.iter().for_each(|&it| self.add(it.0, |to| to.watermark.compared_from.push(it)));
         all.parting.iter().for_each(|&it| self.add(it, |to| to.watermark.parting.push(it)));
         all.copied.iter().for_each(|&it| self.add(it.feeder, |to| to.watermark.copied.push(it)));
         all.withheld.iter().for_each(|it| self.add(it.0, |to| to.watermark.withheld.push(it.clone())));

@@ -111,12 +111,17 @@ impl Fetcher {
         self.absorbed.retain(|it| it.0 != source);
     }
 
-    /// The feeders of which something from `first` on is still to come, each with its source.
-    pub fn feeders(&self, first: Window) -> BTreeSet<(FeederId, u16)> {
-        let wanted = self.wants.iter().filter(|(_, want)| want.windows.end > first);
-        let coming = self.fetches.values().filter(|fetch| fetch.windows.end > first);
-        let coming = coming.flat_map(|fetch| fetch.feeders.iter().map(|feeder| (*feeder, fetch.source)));
-        wanted.map(|(key, _)| (key.feeder, key.source)).chain(coming).collect()
+    /// By feeder and source, the end of what is still to come, if that is after `first`.
+    pub fn feeders(&self, first: Window) -> BTreeMap<(FeederId, u16), Window> {
+        let wanted = self.wants.iter().map(|(key, want)| ((key.feeder, key.source), want.windows.end));
+        let coming = self.fetches.values().flat_map(|fetch| {
+            fetch.feeders.iter().map(|feeder| ((*feeder, fetch.source), fetch.windows.end))
+        });
+        let mut ends = BTreeMap::new();
+        for (key, end) in wanted.chain(coming).filter(|(_, end)| *end > first) {
+            ends.entry(key).and_modify(|known| *known = end.max(*known)).or_insert(end);
+        }
+        ends
     }
 
     /// Whether anything is still to come from there.
@@ -267,7 +272,7 @@ mod tests {
         fetcher.want_window(3, 4, Window(9));
         fetcher.ask(Mono(0), usize::MAX, |_, _| &[], &mut out);
         fetcher.on_page((3, 1), &[(4, 1)], Some(77));
-        assert_eq!(fetcher.feeders(Window(0)), [(4, 3)].into());
+        assert_eq!(fetcher.feeders(Window(0)), [((4, 3), Window(10))].into());
         fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, usize::MAX, |_, _| &[], &mut out);
         assert!(matches!(
             out.0[..],
