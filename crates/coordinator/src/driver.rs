@@ -1,6 +1,7 @@
 //! Runs a [`Coordinator`] and its [`Replica`] on real sockets, clocks and a disk.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -10,10 +11,11 @@ use nordlicht_core::message::member::{MemberMessage, Report, RosterHeld, Setting
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_raft::{DISK_FAILED, End, Leadership, Options, Provenance, Replica};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
-use nordlicht_state::{Cluster, Founding, strays};
+use nordlicht_state::{Cluster, Command, Founding, strays};
 use nordlicht_wire::Epoch;
 use serde::Serialize;
 
+use crate::right_of_way::RightOfWay;
 use crate::threads::Threads;
 use crate::time::MARK_EVERY;
 use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
@@ -42,6 +44,9 @@ pub struct Driver {
     pub node: Node,
     replica: Replica,
     coordinator: Coordinator<Threads>,
+    /// By the coordinator's other threads.
+    proposed: Receiver<Command>,
+    right_of_way: RightOfWay,
     leadership: Leadership,
     grants: u64,
     enrolments_waiting: usize,
@@ -83,7 +88,9 @@ impl Driver {
             mark: replica.mark(),
             thresholds: thresholds(config),
         };
-        let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
+        let ((proposer, proposed), waker) = (mpsc::channel(), node.waker());
+        let propose = move |command| _ = proposer.send(command).map(|()| waker.wake());
+        let threads = Threads::start(&node, setup.thresholds, propose)?;
         let mut coordinator = Coordinator::with(node.now(), threads, setup);
         coordinator.place = Some(config.place());
         coordinator.may_follow = form;
@@ -92,6 +99,8 @@ impl Driver {
             node,
             replica,
             coordinator,
+            proposed,
+            right_of_way: RightOfWay::default(),
             leadership: (0, None),
             grants: 0,
             enrolments_waiting: 0,
@@ -178,6 +187,7 @@ impl Driver {
         self.coordinator.on_leader(term, leader);
         if let Some(state) = state {
             state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));
+            state.cluster.iter().for_each(|cluster| self.right_of_way.on_cluster(cluster));
             self.enrolments_waiting = state.enrolments_waiting();
             let before = self.coordinator.cluster().cloned();
             self.coordinator.on_state(self.node.now(), state, &mut self.out);
@@ -208,7 +218,9 @@ impl Driver {
             self.grants += 1;
             tracing::info!(region = grant.region, epoch = grant.epoch.0, holder = %grant.holder, "promised");
         }
-        self.coordinator.proposals.drain(..).for_each(|command| self.replica.propose(command));
+        let (now, proposals) = (self.node.now(), self.coordinator.proposals.drain(..));
+        proposals.chain(self.proposed.try_iter()).for_each(|command| self.right_of_way.push(now, command));
+        self.right_of_way.take(now).into_iter().for_each(|command| self.replica.propose(command));
     }
 
     fn report(&mut self) {

@@ -18,6 +18,7 @@ pub mod driver;
 pub mod placement;
 mod proposals;
 pub mod recovery;
+mod right_of_way;
 mod threads;
 
 pub use catalogue::{Limits, Thresholds};

@@ -135,12 +135,6 @@ impl Replica {
         self.push(Input::Propose(command));
     }
 
-    /// The same, for another thread. What finds the queue full is proposed again.
-    pub fn proposer(&self) -> impl Fn(Command) + Clone + Send + use<> {
-        let inputs = self.inputs.downgrade();
-        move |command| _ = inputs.upgrade().map(|inputs| inputs.try_send(Input::Propose(command)).is_ok())
-    }
-
     pub fn set_seen(&self, seen: Seen, has_watched: bool) {
         let mut findings = lock(&self.findings);
         (findings.seen, findings.watched) = (seen, has_watched.then(Instant::now));
