@@ -17,4 +17,7 @@ In the three plans each mark had the cause `unconfirmed`, and each plan's marks 
 **Cause, as far as it is known.** A restarted gateway's log is in doubt until its partner has vouched for it (`Catalogue::doubt_log` and `vouch`). Why that takes some feeders over 3 s was not traced.
 In `backlogs` the marks ended as the first owners were moved back, so the comparison may wait for that move.
 
-It has no test of its own. The plans show it in some runs only: `backlogs` had held in the rehearsal.
+**One cause is fixed.** The doubt covers a few seconds, but waited until the feeder's whole horizon agreed, which a backlog or a new copy delays. The owner now reports from which window on both disks agree, and the catalogue ends the doubt from there on.
+`and_soon_after_both_holders_restart` in `rig/deterministic/tests/refills.rs` shows that. The plans above have not been played since, so other causes may be left.
+
+The plans show it in some runs only: `backlogs` had held in the rehearsal.

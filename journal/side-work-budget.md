@@ -1,0 +1,21 @@
+# One budget for a gateway's side work
+
+**The problem.** Only sealing yielded to the main thread, by sleeping nine times as long as it had worked. Queries, counts, recalls, repairs and listings competed with live readings as equals.
+On a busy gateway they took 41 to 47% of the core, and acks fell to a seventh: [recount-collapses-heirs](bugs/recount-collapses-heirs.md) and [device-queries-stop-acks](bugs/device-queries-stop-acks.md).
+
+| Option | Outcome |
+|---|---|
+| Idle priority for those threads | Tried by hand on 0.6.0: live readings were on time after 35 s. But idle priority has no least share, a starved thread may hold the log's lock, and a container's CPU quota ignores priorities |
+| Sealing's rule on every thread | Not built. A tenth of the wall clock for each thread is no bound: the four gateways of the cases have 27% of a core together, and each has up to eight such threads |
+| One queue for all side work | Not built. A follower waits for only 2 s, and a slow upload or a large page would be ahead of it |
+| **A share of the main thread's processor time** | Chosen. It holds on any core, however slow or shared |
+
+**How it works.** A side thread books each piece of work. While the budget is tight, its next piece waits until the main thread has run 8 times as long, times the number of side threads that have work.
+So together they get an eighth of what the main thread gets, in equal parts, with no lock between them. Otherwise nothing waits.
+
+The budget is tight while the main thread waits for a core, and is over 75% busy or has not just rested. Without the 75%, side work would fill the core up to the point where the main thread never rests, and placement would take the gateway for saturated.
+
+**Outside the budget** are the log's writer, the look at the disk, the files of power, and the short tasks of the thread for sealed files: the roster, memos, the scrub, a piece of a copied file, and a salvage.
+Booking those against sealing was the first plan, but the scrub alone could then have used up sealing's least share.
+
+FIGURES
