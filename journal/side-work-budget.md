@@ -18,4 +18,11 @@ The budget is tight while the main thread waits for a core, and is over 75% busy
 **Outside the budget** are the log's writer, the look at the disk, the files of power, and the short tasks of the thread for sealed files: the roster, memos, the scrub, a piece of a copied file, and a salvage.
 Booking those against sealing was the first plan, but the scrub alone could then have used up sealing's least share.
 
-FIGURES
+**Figures.** Four gateways fill 69 to 71% of one slowed core, with 240,000 devices. These are single runs of the `cases` profile, on a machine that did other work on its other cores.
+
+| Case | 0.6.0 | With the budget and the cheaper reads |
+|---|---|---|
+| 32 clients query devices | 26% acked. Devices hold 26 s. `queries` has 43% of the core | 100% acked. Devices hold 0.6 s. All 1,164 queries of 40 s get 200 |
+| A death after 11 minutes | 14% acked. Devices hold 90 s. `queries` has 47% | 99 to 101% acked in each 10 s. Devices hold at most 0.6 s. `counts` has 2% |
+
+The refill then took about a minute, and sealing the dead gateway's older readings another 30 s. The changes were not measured one by one.
