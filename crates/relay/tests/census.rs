@@ -388,7 +388,7 @@ fn one_vast_store_adds_little_to_the_usable_energy() {
 #[test]
 fn waits_are_summed_by_headroom_and_taken_out_again() {
     let mut world = World::new(12, &SIZES);
-    for (wait, expected) in [(Wait::One, (2000, 1_700_000)), (Wait::None, (0, 0))] {
+    for (wait, expected) in [(Wait::One, (2000, 850)), (Wait::None, (0, 0))] {
         for (index, delay_ms) in [700, 3000].into_iter().enumerate() {
             let claim = &mut world.devices[index].hello.claim;
             (claim.wait, claim.delay_ms) = (wait, delay_ms);
@@ -396,7 +396,7 @@ fn waits_are_summed_by_headroom_and_taken_out_again() {
         }
         world.run(500);
         assert_eq!(
-            world.controller.once(0).waiting.map(|it| (it.headroom_w, it.watt_ms)),
+            world.controller.once(0).waiting().map(|(wait, it)| (it.up_w + it.down_w, wait.as_millis())),
             [(0, 0), expected, (0, 0)]
         );
     }

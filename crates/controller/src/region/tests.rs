@@ -317,8 +317,9 @@ fn held_ffr_is_signed_anew_as_the_frequency_recovers_and_a_successor_goes_on_wit
 fn batteries_that_wait_before_they_act_count_for_energy_and_not_for_ffr() {
     let mut bench = Bench::selling(&[(Product::Ffr, 4000)]);
     bench.claim(1, |claims| {
-        (claims.waiting[1].headroom_w, claims.stored, claims.energy_up_wh) =
-            (4_000_000, claims.headroom[0], 5_000_000);
+        let waiting = nordlicht_wire::Claim { wait: nordlicht_wire::Wait::One, ..Default::default() };
+        claims.add_waiting(&waiting, Headroom { up_w: 2_000_000, down_w: 2_000_000 });
+        (claims.stored, claims.energy_up_wh) = (claims.headroom[0], 5_000_000);
     });
     bench.run(1500, Some(0));
     assert!(bench.ms_until(-300, 500).is_some());

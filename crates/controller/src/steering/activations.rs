@@ -10,6 +10,9 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
+use super::counted::CountedDevices;
+use super::swing::{Swing, Ways};
+
 /// A quick device has given most of an activation this long after it was signed, and after the wait that it has stated.
 const PROMPT: Duration = Duration::from_millis(350);
 /// So has one that waits, whatever it has stated.
@@ -33,14 +36,16 @@ pub struct Recent {
     pub patient: Span,
     /// The same before any overruled, as each may have followed until its last sample.
     pub followed: Span,
+    /// The most by which devices that wait, or have slow meters, may yet move each way beyond what the load shows.
+    pub unshown_w: Ways<f32>,
 }
 
 impl Recent {
-    /// For devices of which some had no command until this long ago.
-    pub fn or_none(self, ago: Duration) -> Self {
-        let widened = |span: Span, lead| match ago < lead {
-            true => Span { least: span.least.min(0.0), most: span.most.max(0.0) },
-            false => span,
+    /// For devices of which some could follow no command in each direction until this long ago.
+    pub fn or_none(self, ago: Ways<Duration>) -> Self {
+        let widened = |Span { least, most }, lead| Span {
+            least: if ago.up < lead { least.min(0.0) } else { least },
+            most: if ago.down < lead { most.max(0.0) } else { most },
         };
         Self { prompt: widened(self.prompt, PROMPT), patient: widened(self.patient, PATIENT), ..self }
     }
@@ -73,6 +78,22 @@ impl Changes {
         }
         Span { least: -1.0, most: 1.0 }
     }
+
+    /// Since [`PATIENT`] before `sampled`, the most by which a later activation asks more of this headroom than an earlier one, each way.
+    fn greatest_moves_w(&self, sampled: Mono, swing: Swing) -> Ways<f32> {
+        Ways::new(|way| {
+            let (mut furthest_w, mut greatest_w) = (f32::MIN, 0.0_f32);
+            for &(at, [follow, _]) in self.0.iter().rev().take_while(|_| swing != Swing::default()) {
+                let asked_w = way * swing.at(f32::from(follow) / f32::from(FULL_ACTIVATION));
+                furthest_w = furthest_w.max(asked_w);
+                greatest_w = greatest_w.max(furthest_w - asked_w);
+                if at + PATIENT <= sampled {
+                    break;
+                }
+            }
+            greatest_w
+        })
+    }
 }
 
 /// A region's. A feeder has a record of its own only while a limit sets it apart.
@@ -97,17 +118,20 @@ impl Activations {
         });
     }
 
-    /// For a load whose readings were taken at about `sampled`. `waits` has each stated wait, with its share of the headroom.
-    pub fn before(&self, load: &Load, sampled: Mono, waits: [(Duration, f32); 4]) -> Recent {
+    /// For a load whose readings were taken at about `sampled`.
+    pub fn before(&self, load: &Load, sampled: Mono, devices: &CountedDevices) -> Recent {
         let changes = self.limited.get(&load.feeder).map_or(&self.region, |(_, changes)| changes);
         let overruling = load.overruling as f32 / load.devices.max(1) as f32;
-        let (mut prompt, patient) =
-            (Span { least: 0.0, most: 0.0 }, changes.span(sampled, PATIENT, overruling));
-        for (wait, share) in waits.into_iter().filter(|(_, share)| *share > 0.0) {
-            let Span { least, most } = changes.span(sampled, PROMPT + wait, overruling);
-            prompt = Span { least: prompt.least + share * least, most: prompt.most + share * most };
+        let (mut prompt, patient, waits) =
+            (Span { least: 0.0, most: 0.0 }, changes.span(sampled, PATIENT, overruling), devices.waits());
+        for (waits, [lowest, highest]) in [(waits.up, [0.0, 1.0]), (waits.down, [-1.0, 0.0])] {
+            for (wait, share) in waits.into_iter().filter(|(_, share)| *share > 0.0) {
+                let Span { least, most } = changes.span(sampled, PROMPT + wait, overruling);
+                prompt.least += share * least.clamp(lowest, highest);
+                prompt.most += share * most.clamp(lowest, highest);
+            }
         }
         let followed = if load.overruling == 0 { patient } else { changes.span(sampled, PATIENT, 0.0) };
-        Recent { prompt, patient, followed }
+        Recent { prompt, patient, followed, unshown_w: changes.greatest_moves_w(sampled, devices.late()) }
     }
 }

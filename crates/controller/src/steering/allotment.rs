@@ -7,6 +7,7 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_wire::{Class, FULL_ACTIVATION, Limit};
 
 use super::feeder::{Feeder, UNBOUNDED};
+use super::swing::Ways;
 use super::{Asked, FULL, Steering};
 
 /// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
@@ -17,14 +18,14 @@ const MOST_SWING: f64 = 0.1;
 #[derive(Clone, Copy, Default)]
 pub struct Allotment {
     pub boost: i16,
-    /// The most that doubtful feeders are told either way, but for relief.
+    /// The most that feeders are told in a direction in which they are doubtful, but for relief.
     pub cap: Option<i16>,
 }
 
 impl Steering {
     /// Whether watts are asked which some feeders are surer to give than others.
     pub(super) fn spares_feeders(&self, asked: Asked) -> bool {
-        asked.has_watts() && self.may_spare
+        asked.has_watts() && self.may_spare.towards(asked.activation().into())
     }
 
     /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
@@ -39,7 +40,7 @@ impl Steering {
         }
         let given_w =
             |activation, cap| self.feeders.iter().map(|it| it.gives_w(activation, cap)).sum::<f32>().abs();
-        let free_w = |activation: i16| self.may_obey.at(f32::from(activation) / FULL);
+        let free_w = |activation: i16| self.may_obey.swing().at(f32::from(activation) / FULL);
         let (wanted_w, least) = if are_opposed {
             let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
             let most_w = given_w(sign * FULL_ACTIVATION, None) + MOST_TAKEN * response_w.abs();
@@ -49,8 +50,8 @@ impl Steering {
         };
         // A share of the headroom is asked only of the devices that run.
         let unasked_w = |it: &Feeder| {
-            let at = |activation| (it.may_obey - it.obeying).at(f32::from(activation) / FULL);
-            let is_spared = cap.is_some() && it.is_doubtful;
+            let at = |activation| (it.may_obey.swing() - it.obeying).at(f32::from(activation) / FULL);
+            let is_spared = cap.is_some() && it.is_doubtful.towards(asked.share.into());
             at(asked.share)
                 - if is_spared { 0.0 } else { at(it.told(asked.share, None)) - at(it.told(0, None)) }
         };
@@ -76,8 +77,8 @@ impl Steering {
             let [told, [mut low, mut high]] = [wanted, UNBOUNDED].map(|it| it.map(|it| feeder.told(it, cap)));
             // Under a limit that rules out 0, a device that has held no command says that it is back before it pushes.
             match told[0] {
-                1.. if asked.has_watts() && feeder.is_made_up_for => low = low.max(1),
-                ..=-1 if asked.has_watts() && feeder.is_made_up_for => high = high.min(-1),
+                1.. if asked.has_watts() && feeder.is_made_up_for.up => low = low.max(1),
+                ..=-1 if asked.has_watts() && feeder.is_made_up_for.down => high = high.min(-1),
                 _ if told == wanted => return None,
                 _ => {}
             }
@@ -88,13 +89,14 @@ impl Steering {
 }
 
 /// Whether there are doubtful feeders, and others that take their part up about as quickly as they would let go of it.
-pub fn may_spare(feeders: &[Feeder]) -> bool {
-    if !feeders.iter().any(|it| it.is_doubtful) {
-        return false;
-    }
-    let mut sums = [Claims::default(); 2];
-    feeders.iter().for_each(|it| sums[usize::from(it.is_doubtful)] += it.devices.claims);
-    let swing = |way: f64| {
+pub fn may_spare(feeders: &[Feeder]) -> Ways<bool> {
+    Ways::new(|way| {
+        if !feeders.iter().any(|it| it.is_doubtful.towards(way)) {
+            return false;
+        }
+        let mut sums = [Claims::default(); 2];
+        feeders.iter().for_each(|it| sums[usize::from(it.is_doubtful.towards(way))] += it.devices.claims);
+        let way = f64::from(way);
         let [sure, doubtful] = sums.map(|it| {
             let slow = [it.headroom[Class::HeatPump as usize], it.headroom[Class::Charger as usize], it.slow];
             slow.map(|part| part.towards(way) / it.total().towards(way).max(1.0))
@@ -102,9 +104,8 @@ pub fn may_spare(feeders: &[Feeder]) -> bool {
         let unlike =
             sure.into_iter().zip(doubtful).map(|(one, other)| (one - other).abs()).fold(0.0, f64::max);
         let [sure_w, doubtful_w] = sums.map(|it| it.total().towards(way));
-        unlike * doubtful_w / (sure_w + doubtful_w).max(1.0)
-    };
-    sums[0].seats > 0 && swing(1.0).max(swing(-1.0)) <= MOST_SWING
+        sure_w > 0.0 && unlike * doubtful_w / (sure_w + doubtful_w) <= MOST_SWING
+    })
 }
 
 /// The least activation from `least` on that is enough, or the full one.

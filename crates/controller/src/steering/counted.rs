@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use nordlicht_core::message::census::Claims;
-use nordlicht_core::message::control::{Joined, Load};
-use nordlicht_wire::Class;
+use nordlicht_core::message::control::{Holding, Joined, Load};
+use nordlicht_core::message::power::Headroom;
+use nordlicht_wire::{Class, Meter};
 
 use super::SIGNS;
-use super::swing::Swing;
+use super::swing::{Swing, Ways};
 
 /// A load stands for its feeder if it has this share of the devices.
 pub const WHOLE: f32 = 0.9;
@@ -24,6 +25,10 @@ pub struct Obeying {
     /// Of the counted devices that the load lacks, and which still run.
     pub unheard: Swing,
 }
+
+/// How long some devices say that they wait before they act, and their share of one direction's headroom.
+/// The first do not wait.
+pub type Waits = [(Duration, f32); 4];
 
 /// What the census and the votes say of one feeder's devices.
 #[derive(Default)]
@@ -47,17 +52,30 @@ impl CountedDevices {
         of(Class::HeatPump) + of(Class::Charger)
     }
 
-    /// How long devices say that they wait before they act, and their shares of the headroom.
-    pub fn waits(&self) -> [(Duration, f32); 4] {
-        let all_w = self.counted().size().max(1.0);
-        let [half, one, two] = self.claims.waiting.map(|it| {
-            (Duration::from_millis((it.watt_ms / it.headroom_w.max(1)) as u64), it.headroom_w as f32 / all_w)
-        });
-        [(Duration::ZERO, 1.0 - half.1 - one.1 - two.1), half, one, two]
+    pub fn waits(&self) -> Ways<Waits> {
+        let waiting = self.claims.waiting().map(|(wait, headroom)| (wait, Swing::from(headroom)));
+        // A relay of 0.6.0 states half of the waiting headroom for each direction, which may be more than there is.
+        let all = self.counted().max(waiting.iter().map(|it| it.1).sum());
+        Ways::new(|way| {
+            let [half, one, two] = waiting.map(|(wait, part)| (wait, part.share_of(all).towards(way)));
+            [(Duration::ZERO, 1.0 - half.1 - one.1 - two.1), half, one, two]
+        })
     }
 
-    pub fn longest_wait(&self) -> Duration {
-        self.waits().into_iter().map(|it| it.0).max().unwrap_or_default()
+    /// The part of the counted headroom whose answer to an activation shows late: it waits, or has slow meters.
+    pub fn late(&self) -> Swing {
+        let waiting = self.claims.waiting().into_iter().map(|(_, headroom)| headroom);
+        self.counted().min(waiting.chain([self.claims.abstaining]).sum::<Headroom>().into())
+    }
+
+    /// For so much longer than the others, the slowest meter may show the past.
+    pub fn meter_gap(&self) -> Duration {
+        Duration::from_millis(if self.claims.abstaining_seats > 0 { Meter::Slower.gap_ms() } else { 0 })
+    }
+
+    pub fn longest_wait(&self, way: f32) -> Duration {
+        let waits = self.waits().towards(way).into_iter().filter(|(_, share)| *share > 0.0);
+        waits.map(|(wait, _)| wait).max().unwrap_or_default()
     }
 
     /// The demand towards each limit by hellos alone, those of ended tickets included.
@@ -117,7 +135,8 @@ impl CountedDevices {
         [0, 1].map(|side| SIGNS[side] * running_w + stopped_w[side])
     }
 
-    pub fn obeying(&self, load @ Load { quick, slow, joined, .. }: &Load) -> Obeying {
+    pub fn obeying(&self, load: &Load) -> Obeying {
+        let Load { quick, slow, joined, .. } = self.within_claims(load);
         let outdated = Swing::from(quick.outdated) + slow.outdated.into();
         Obeying {
             current: Swing::from(quick.headroom) + slow.headroom.into() - outdated,
@@ -126,8 +145,33 @@ impl CountedDevices {
         }
     }
 
+    /// What the heard devices have claimed beyond their reports. They may have it back at any moment, and act on it at once.
+    pub fn withheld(&self, load: &Load) -> Swing {
+        let Obeying { current, unsure, .. } = self.obeying(load);
+        heard_claims(load) - current - unsure - load.idle.into()
+    }
+
+    /// The load, with no more headroom than its devices have claimed. A device reports a rise before it has a ticket for that.
+    pub fn within_claims(&self, load: &Load) -> Load {
+        let mut load = *load;
+        let reported = Swing::from(load.quick.headroom) + load.slow.headroom.into();
+        if load.joined.is_whole {
+            let covered = reported.min(heard_claims(&load) + self.claims.departing.into()).share_of(reported);
+            for Holding { headroom, outdated, .. } in [&mut load.quick, &mut load.slow] {
+                [*headroom, *outdated] = [*headroom, *outdated].map(|it| (Swing::from(it) * covered).into());
+            }
+        }
+        load
+    }
+
     /// The counted headroom of the seats that are not heard. All of it may obey.
     pub fn unheard(&self, load @ Load { joined, .. }: &Load) -> Swing {
         self.quiet(load).1 + joined.telling.headroom.into() + joined.gone.headroom.into()
     }
+}
+
+/// The claims of the seats that are heard, by the gateway's copy of the register.
+fn heard_claims(Load { joined, .. }: &Load) -> Swing {
+    let unheard = [joined.telling, joined.quiet, joined.gone].into_iter().map(|it| it.headroom).sum();
+    joined.counted.beyond(unheard).into()
 }

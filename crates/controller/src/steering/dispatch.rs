@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
+use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Dispatching;
+use nordlicht_wire::Meter;
 
 use super::FULL;
 use super::counted::WHOLE;
 use super::feeder::Feeder;
-use super::swing::Swing;
+use super::swing::{Swing, Ways};
 
 /// The time constant of the slowest devices, which are heat pumps.
 const SLOWEST: Duration = Duration::from_secs(20);
@@ -22,8 +24,9 @@ const MOST_LEAD: f32 = 0.25;
 const MOST_FEEDBACK: f32 = 0.5;
 /// Outside these, something other than the devices' strength is amiss.
 const GAINS: [f32; 2] = [0.65, 1.6];
-/// The looks of the time for which devices may wait before they act, and of a second.
-const LOOKS: usize = 27;
+/// The looks of the time for which devices may wait before they act, of the oldest reading in a fresh load, and of a second.
+const WAIT: usize = 27;
+const OLDEST: usize = (Load::FRESH.as_millis() as usize + Meter::Slower.gap_ms() as usize) / 100;
 const SECOND: usize = 10;
 /// Devices have settled once their gain moves by less than this in a second. A ramp or a lag moves it by more.
 const SETTLED: f32 = 0.02;
@@ -58,29 +61,33 @@ pub struct Delivery {
     /// The feeders that have no current baseline, by their devices' word.
     unmeasured: Tally,
     /// The longest that devices say they wait.
-    wait: Duration,
+    wait: Ways<Duration>,
+    /// The loads may show a time this long ago.
+    behind: Duration,
 }
 
 impl Delivery {
     /// `aim` is the feeder's activation without the lead.
-    pub fn add(&mut self, feeder: &Feeder, load: &Load, aim: f32) {
+    pub fn add(&mut self, now: Mono, feeder: &Feeder, aim: f32) {
         self.all_slow = self.all_slow + feeder.devices.slow();
         self.all_quick = self.all_quick + (feeder.devices.counted() - feeder.devices.slow());
         self.obeying = self.obeying + feeder.obeying;
-        self.wait = self.wait.max(feeder.devices.longest_wait());
+        self.wait = Ways::new(|way| self.wait.towards(way).max(feeder.devices.longest_wait(way)));
+        self.behind = self.behind.max(feeder.behind(now));
+        let load = feeder.devices.within_claims(feeder.load(now));
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
         // However few are heard, they say more of their feeder than other feeders do.
-        let heard_w = (quick + slow).size();
-        let weight = if heard_w > 0.0 { feeder.obeying.size() / heard_w } else { 0.0 };
-        if heard_w == 0.0 {
-            self.unmeasured.swing = self.unmeasured.swing + feeder.obeying;
-            self.unmeasured.aim_w += feeder.obeying.at(aim) * (1.0 - feeder.relief_in(aim));
-        }
+        let heard = quick + slow;
+        let unmeasured =
+            Swing::new(|way| if heard.towards(way) > 0.0 { 0.0 } else { feeder.obeying.towards(way) });
+        let weights = (feeder.obeying - unmeasured).share_of(heard);
+        self.unmeasured.swing = self.unmeasured.swing + unmeasured;
+        self.unmeasured.aim_w += unmeasured.at(aim) * (1.0 - feeder.relief_in(aim));
         for (tally, swing, holding) in
             [(&mut self.quick, quick, load.quick), (&mut self.slow, slow, load.slow)]
         {
-            tally.swing = tally.swing + swing * weight;
-            let weight = weight * (1.0 - feeder.relief_in(aim));
+            tally.swing = tally.swing + swing * weights;
+            let weight = weights.towards(aim) * (1.0 - feeder.relief_in(aim));
             tally.delivered_w += weight * holding.delivered_w as f32;
             tally.moved = tally.moved + Swing::from(holding.moved) * weight;
             tally.aim_w += weight * swing.at(aim);
@@ -100,14 +107,14 @@ pub struct Dispatcher {
     pub state: Dispatching,
     /// By the devices' word, unless there is no dispatch.
     asked: Option<f32>,
-    /// The last activation other than 0. The gain is of its direction.
+    /// The last of those other than 0. The gain is of its direction, and is measured only while the devices move that way.
     way: f32,
     /// The gain could not be measured since the activation was last new.
     is_ungauged: bool,
     /// It has never been measured on nearly all feeders, and takes the rest at their word.
     is_partial: bool,
     /// The newest first.
-    looks: [Look; LOOKS],
+    looks: [Look; WAIT + OLDEST],
     /// The offset before and after rounding, and the rounding that is still to be made up for.
     exact: f32,
     rounded: f32,
@@ -116,14 +123,14 @@ pub struct Dispatcher {
 
 impl Default for Dispatcher {
     fn default() -> Self {
-        let (asked, way, is_ungauged, is_partial, looks, exact, rounded, owed) = Default::default();
+        let (asked, way, is_ungauged, is_partial, exact, rounded, owed) = Default::default();
         Self {
             state: Dispatching { gain: 1.0, lead: 0.0, reach: [0.0; 2] },
             asked,
             way,
             is_ungauged,
             is_partial,
-            looks,
+            looks: [Look::default(); _],
             exact,
             rounded,
             owed,
@@ -164,7 +171,7 @@ impl Dispatcher {
         let [risen, fallen] = self.state.reach.map(|it| asked - it);
 
         self.is_ungauged |= risen.max(-fallen) >= NEW * asked.abs();
-        let unmeasured = delivery.unmeasured.swing.size() / delivery.obeying.size().max(1.0);
+        let unmeasured = delivery.unmeasured.swing.share_of(delivery.obeying).towards(self.way);
         let is_partial =
             (self.is_partial || self.state.gain == 1.0) && (1.0 - WHOLE..=0.5).contains(&unmeasured);
         if let Some(gain) =
@@ -191,7 +198,7 @@ impl Dispatcher {
     /// The nearest gain that explains what devices give by some activation of late, if they have settled. Those of `trusted` give their aim.
     fn measured_gain(
         &mut self,
-        Delivery { quick, slow, obeying, wait, .. }: &Delivery,
+        Delivery { quick, slow, obeying, wait, behind, .. }: &Delivery,
         trusted: Tally,
     ) -> Option<f32> {
         let aim_w = quick.aim_w + slow.aim_w + trusted.aim_w;
@@ -207,17 +214,20 @@ impl Dispatcher {
         self.looks.rotate_right(1);
         self.looks[0] = look;
 
-        let gain = look.delivered / look.aim;
+        // A load is held against the activations of its own time, however long it has been the newest.
+        let behind = (behind.as_millis() as usize / 100).min(OLDEST);
+        let (looks, gain) = (&self.looks[..WAIT + behind], look.delivered / look.aim);
         let is_settled =
-            self.looks[..SECOND].iter().all(|it| (it.delivered / it.aim - gain).abs() <= SETTLED * gain);
+            looks[..SECOND].iter().all(|it| (it.delivered / it.aim - gain).abs() <= SETTLED * gain);
         let is_measured = heard_w >= WHOLE * obeying.towards(aim_w)
-            && self.looks.iter().all(|it| it.aim * look.aim.signum() >= LEAST_MEASURED);
+            && looks.iter().all(|it| it.aim * self.way.signum() >= LEAST_MEASURED);
         // An earlier activation explains nothing once devices have had their wait for a steady one, and have moved away from it.
-        let recent = &self.looks[..(SECOND + wait.as_millis() as usize / 100).min(LOOKS)];
+        let recent =
+            &looks[..(SECOND + wait.towards(self.way).as_millis() as usize / 100).min(WAIT) + behind];
         let is_steady = recent.iter().all(|it| (it.aim / look.aim - 1.0).abs() <= SETTLED);
         let is_left =
             |it: &Look| is_steady && (it.delivered - look.delivered) / (it.aim - look.aim) >= gain / 2.0;
-        let gains = self.looks.iter().filter(|it| !is_left(it)).map(|it| look.delivered / it.aim);
+        let gains = looks.iter().filter(|it| !is_left(it)).map(|it| look.delivered / it.aim);
         let [least, most] =
             gains.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)]);
         (is_settled && is_measured && (GAINS[0]..=GAINS[1]).contains(&gain))

@@ -18,12 +18,14 @@ const LEAST_FREE: f32 = 0.001;
 #[derive(Clone, Copy, Default)]
 pub struct Room {
     pub limit_w: f32,
-    /// What the heard devices draw, and what those drew that have only just fallen silent.
+    /// What the heard devices draw or are about to, and what those drew that have only just fallen silent.
     pub heard_w: f32,
     pub fading_w: f32,
     /// The demand and the headroom of the unheard devices.
     pub unheard_w: f32,
     pub unheard_headroom_w: f32,
+    /// The headroom that shows a push only seconds later.
+    pub late_headroom_w: f32,
     /// The highest push that devices have been told of late.
     pub push: f32,
 }
@@ -60,8 +62,12 @@ impl Newcomers {
 
     /// Raises the push by the free room of a load that comes so many `rounds` after the last.
     pub fn on_load(self, at: Mono, room: Room, rounds: f32) -> Option<Self> {
-        let earlier = if at < self.earlier.1 { self.earlier.0 } else { room };
-        let push = self.push + rounds * room.free_w(earlier) / self.headroom_w;
+        let free_w = match at < self.earlier.1 {
+            // The newcomers may be the late ones, and have taken their room unseen.
+            true => room.free_w(self.earlier.0) - self.push * self.headroom_w.min(room.late_headroom_w),
+            false => room.free_w(room),
+        };
+        let push = self.push + rounds * free_w.max(0.0) / self.headroom_w;
         (push < 1.0).then_some(Self { push, ..self })
     }
 }

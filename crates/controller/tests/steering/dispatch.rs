@@ -279,3 +279,19 @@ fn weak_devices_are_made_up_for_beside_a_feeder_that_nobody_hears() {
     region.feeders[0] = Feeder { unheard: (0.0..99.0, 1.0), ..Feeder::of(&[BATTERIES]) };
     assert_holds(&region, 22.0..60.0, 0.05);
 }
+
+#[test]
+fn a_load_that_stays_the_newest_teaches_no_gain_for_a_later_order() {
+    for (before_w, after_w) in [(1e6, 1.45e6), (1.45e6, 1e6)] {
+        for from_s in [9.8, 9.9, 10.0, 10.1, 10.2] {
+            let region = Region {
+                dispatch_w: before_w,
+                new_dispatch_w: Some((10.0, after_w)),
+                cut: [from_s..99.0, from_s..99.0],
+                ..Region::of(vec![Feeder::of(&[BATTERIES])])
+            };
+            let miss = region.run(25.0).miss(11.0..25.0, after_w);
+            assert!(miss < 0.02, "{miss:.2} if the loads stop at {from_s} s");
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! The dispatch and the feeder limits in closed loop with a model of a region, judged by its devices' true power.
 
 mod counting;
+mod directions;
 mod dispatch;
 mod inheriting;
 mod limits;
@@ -14,3 +15,4 @@ mod seeded;
 mod silence;
 mod slowness;
 mod undecidable;
+mod unlike;

@@ -2,7 +2,7 @@
 
 use nordlicht_wire::Class;
 
-use crate::limits::overloaded;
+use crate::limits::{assert_held, overloaded};
 use crate::model::{Feeder, Make, Mishap, Region, make};
 
 const GAPS_S: [f64; 5] = [0.6, 1.0, 1.5, 2.0, 2.5];
@@ -84,4 +84,43 @@ fn those_whose_tickets_have_ended_make_no_others_look_stopped() {
     let trace = with(dispatching(2.5, true), Mishap::Off, 0..5, (10.0, 999.0)).run(90.0);
     assert!(trace.miss(65.0..90.0, DISPATCH_W) < 0.02);
     assert!(trace.reserve_miss(65.0..90.0, 4.5e6) < 0.02);
+}
+
+#[test]
+fn those_that_get_no_commands_are_not_taken_to_obey_between_their_readings() {
+    for (gap_s, is_spread) in GAPS_S.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let deaf = |region| with(region, Mishap::Deaf, SLOW, (10.0, 30.0));
+        let trace = deaf(dispatching(gap_s, is_spread)).run(45.0);
+        let (miss, most_w) = (trace.miss(19.0..30.0, DISPATCH_W), trace.span(0.0..45.0, |it| it.given_w).1);
+        assert!(
+            miss < 0.02 && most_w < 1.05 * DISPATCH_W,
+            "{miss:.3} and {most_w:.0} W at {gap_s} s, {is_spread}"
+        );
+        let relieved = deaf(overloaded(&makes(gap_s, is_spread, 12e3), 1.75));
+        assert_held(&relieved, 17.0..30.0, 0.9, 1.0);
+        assert_held(&relieved, 30.0..45.0, 0.8, 1.0);
+    }
+}
+
+#[test]
+fn nor_are_they_made_up_for_while_their_last_readings_are_from_a_stop() {
+    for (gap_s, is_spread) in GAPS_S.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for until_s in [15.0, 15.6, 16.2, 16.8] {
+            let stopped = |region| Region { stop: 10.0..until_s, ..region }.run(25.0);
+            let most = stopped(dispatching(gap_s, is_spread)).span(0.0..25.0, |it| it.given_w / DISPATCH_W).1;
+            let relieved = stopped(overloaded(&makes(gap_s, is_spread, 12e3), 1.75));
+            let least = relieved.span(10.0..25.0, |it| it.loads[0]).0;
+            assert!(
+                most < 1.05 && least > 0.7,
+                "{most:.2} and {least:.2} at {gap_s} s, {is_spread}, {until_s}"
+            );
+        }
+    }
+}
+
+#[test]
+fn chargers_whose_meters_are_in_step_get_a_steady_relief() {
+    let chargers = Make { votes: false, reads_s: (2.0, 0.0), ..make(Class::Charger, 1000, 6000.0, 0.0) };
+    let (least, most) = overloaded(&[chargers], 1.5).run(60.0).span(30.0..60.0, |it| it.orders[0].into());
+    assert!(most - least < 30.0, "{least} to {most}");
 }

@@ -264,3 +264,46 @@ fn devices_that_return_give_only_their_share_of_the_relief() {
         }
     }
 }
+
+/// A hello tells of a change of headroom only every 3.2 s, and a report at once.
+fn greeting_late(mut region: Region) -> Region {
+    region.feeders.iter_mut().for_each(|feeder| feeder.news_every_s = 3.2);
+    region
+}
+
+#[test]
+fn headroom_that_is_reported_before_it_has_a_ticket_is_not_taken_for_weakness() {
+    for until_s in [9.7, 10.5, 12.0] {
+        let shaded = |region| greeting_late(with(region, Mishap::Shaded, Some(0.0..until_s)));
+        let miss = shaded(dispatching(600)).run(25.0).miss(4.0..25.0, 1.5e6);
+        assert!(miss < 0.05, "{miss:.2} if the shade ends at {until_s} s");
+        let mut relieved = shaded(overloaded(&split(Class::Battery, DEVICES, 5e3), 1.2));
+        relieved.feeders[0].demand_w.push((until_s - 0.5, 7.2e6));
+        assert_held(&relieved, 4.0..25.0, 0.85, 1.8);
+    }
+}
+
+#[test]
+fn headroom_that_returns_before_a_hello_has_told_of_its_end_passes_no_limit_and_adds_to_no_dispatch() {
+    let emptied = |region| greeting_late(with(region, Mishap::Empty, Some(9.7..12.7)));
+    let relieved = emptied(overloaded(&split(Class::Battery, 900, 24e3), 1.5));
+    assert!(relieved.run(25.0).span(0.0..25.0, |it| it.loads[0]).0 > -1.0);
+    assert!(emptied(dispatching(800)).run(25.0).span(0.0..25.0, |it| it.given_w).1 < 1.05 * 1.5e6);
+}
+
+#[test]
+fn parks_that_outgrow_their_rating_keep_their_part_of_a_dispatch_until_their_tickets_end() {
+    let trace = with(dispatching(600), Mishap::Oversized, Some(10.0..99.0)).run(80.0);
+    assert!(trace.span(0.0..80.0, |it| it.given_w).1 < 1.05 * 1.5e6);
+    assert!(trace.miss(4.0..55.0, 1.5e6).max(trace.miss(65.0..80.0, 1.5e6)) < 0.05);
+}
+
+#[test]
+fn relief_stops_at_the_other_limit_beside_a_park_that_is_beyond_the_rating() {
+    let mut region =
+        with(overloaded(&split(Class::Battery, 1, 12e3), 0.0), Mishap::Oversized, Some(0.0..99.0));
+    let feeder = &mut region.feeders[0];
+    (feeder.first_draws, feeder.own_w, feeder.demand_w) =
+        (Some(0.0), vec![(0, 0.0, -12e6)], vec![(0.0, 8.8e6)]);
+    assert_held(&region, 0.0..20.0, 0.0, 1.0);
+}

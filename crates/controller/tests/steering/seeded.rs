@@ -30,7 +30,11 @@ fn makes(rng: &mut SmallRng) -> Vec<Make> {
 
 /// Four feeders, with faults of the servers throughout.
 fn region(seed: u64, rng: &mut SmallRng) -> Region {
-    let mut region = Region { seed, ..Region::of((0..4).map(|_| Feeder::of(&makes(rng))).collect()) };
+    with_faults(Region { seed, ..Region::of((0..4).map(|_| Feeder::of(&makes(rng))).collect()) }, rng)
+}
+
+/// Late and lost loads, and changes of holder.
+pub fn with_faults(mut region: Region, rng: &mut SmallRng) -> Region {
     region.late_s = [rng.random_range(0.0..0.5), rng.random_range(0.0..6.0)];
     region.loss = rng.random_range(0.0..0.3);
     let mut second = 0.0;
@@ -42,13 +46,13 @@ fn region(seed: u64, rng: &mut SmallRng) -> Region {
     region
 }
 
-fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
+pub fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     let seeds = std::env::var("SEEDS").unwrap_or("1000".into());
     let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
     for_these(&Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()), play);
 }
 
-fn for_these(seeds: &[u64], play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
+pub fn for_these(seeds: &[u64], play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     let failed =
         |seed| Some(format!("seed {seed}: {}", play(seed, &mut SmallRng::seed_from_u64(seed)).err()?));
     let failures: Vec<_> = seeds.iter().copied().filter_map(failed).collect();

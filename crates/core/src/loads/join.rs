@@ -43,6 +43,8 @@ pub struct Hello {
     pub headroom: Headroom,
     pub meter: Meter,
     pub lacks_acks: bool,
+    /// The device says so, or has just booted, or had no ticket. It acts on the first command that counts this claim.
+    pub is_joining: bool,
     /// The device may push by this claim.
     pub has_ticket: bool,
 }
@@ -141,10 +143,19 @@ impl Joined {
     /// Puts so many `seats` in their part, after [`Self::count`] has had their hello. Returns true instead if they are
     /// heard: the caller then adds the reading to the load. Neither word may be older than [`FORGOTTEN_MS`].
     ///
+    /// A slow meter whose last reading held no command holds none until a newer word. Its demand is then among the
+    /// telling seats', and its headroom goes to the load's `idle`.
+    ///
     /// The usual seat changes nothing here, so a gateway passes it over. It has a ticket and a reading under
-    /// [`HEARD_MS`] old, or [`LATER_MS`] if it lacks acks, and holds no command or has a current report.
+    /// [`HEARD_MS`] old, or [`LATER_MS`] if it lacks acks or is joining, and holds no command or has a current report.
     #[inline(always)]
-    pub fn place(&mut self, reading: Option<&Reading>, hello: Option<&Hello>, seats: u32) -> bool {
+    pub fn place(
+        &mut self,
+        reading: Option<&Reading>,
+        hello: Option<&Hello>,
+        seats: u32,
+        idle: &mut Headroom,
+    ) -> bool {
         let ticket = hello.filter(|it| it.has_ticket);
         let (read_ms, greeted_ms) =
             (reading.map_or(i32::MAX, |it| it.age_ms), hello.map_or(i32::MAX - LATER_MS, |it| it.age_ms));
@@ -153,7 +164,14 @@ impl Joined {
         let (demand_w, claimed_w) = (sides(demand_w(reading, hello)), hello.map_or([0; 2], Hello::claimed_w));
         let unclaimed_w = [(demand_w[0] - claimed_w[0]).max(0), (demand_w[1] - claimed_w[1]).max(0)];
 
-        if let Some(reading) = reading.filter(|_| read_ms < HEARD_MS && !(lacks_acks && has_greeted_since)) {
+        let (votes, slow) = (ticket.is_some_and(Hello::votes), ticket.filter(|it| !it.votes()));
+        let was_idle = reading.is_some_and(|it| !it.holds_command);
+        // The ticket of that hello is counted a moment later, and the next reading may be seconds away.
+        let has_joined =
+            was_idle && slow.is_some_and(|it| it.is_joining) && LATER_MS.max(greeted_ms - LATER_MS) < read_ms;
+
+        let is_overtaken = lacks_acks && has_greeted_since || has_joined;
+        if let Some(reading) = reading.filter(|_| read_ms < HEARD_MS && !is_overtaken) {
             match ticket {
                 None => add(&mut self.unclaimed_w, unclaimed_w),
                 Some(hello) if reading.holds_command && !reading.is_current => {
@@ -166,9 +184,18 @@ impl Joined {
         }
 
         self.fading_w += reading.filter(|_| read_ms < FADING_MS).map_or(0, |it| it.power_w);
-        let (votes, slow) = (ticket.is_some_and(Hello::votes), ticket.filter(|it| !it.votes()));
         let tells = (lacks_acks || slow.is_some()) && has_greeted_since && greeted_ms < TELLING_MS;
         let is_awaited = slow.is_some_and(|it| read_ms < awaited_ms(it.meter));
+        if let Some(ticket) = ticket
+            && is_awaited
+            && !lacks_acks
+            && !has_joined
+            && was_idle
+        {
+            add(&mut self.telling.demand_w, demand_w);
+            *idle += ticket.headroom;
+            return false;
+        }
         let part = if tells || is_awaited {
             self.awaited += seats * u32::from(is_awaited && !lacks_acks);
             &mut self.telling
@@ -240,12 +267,14 @@ mod tests {
             headroom,
             meter,
             lacks_acks: false,
+            is_joining: false,
             has_ticket: true,
         };
         change(&mut hello);
         let mut joined = Joined::default();
         joined.count(&hello, 1, 1);
-        let heard_w = 1000 * i64::from(joined.place(reading.as_ref(), Some(&hello), 1));
+        let heard_w =
+            1000 * i64::from(joined.place(reading.as_ref(), Some(&hello), 1, &mut Headroom::default()));
         let [telling_w, quiet_w, gone_w] =
             [joined.telling, joined.quiet, joined.gone].map(|it| it.demand_w[0]);
         let mut parts =
@@ -268,6 +297,35 @@ mod tests {
         assert_eq!(part(Some(9000), 6499, usual), ("quiet", 2000));
         assert_eq!(part(Some(6500), 9000, usual), ("gone", 1000));
         assert_eq!(part(Some(1700), 0, |it| it.has_ticket = false), ("gone", 2000));
+    }
+
+    #[test]
+    fn between_two_readings_a_slow_meter_holds_no_command_unless_the_last_did_or_it_has_joined_since() {
+        let (headroom, meter) = (Headroom { up_w: 3000, down_w: 0 }, Meter::Slower);
+        for (age_ms, holds_command, is_joining, greeted_ms, obeys) in [
+            (2000, true, false, 9000, true),
+            (2000, false, false, 9000, false),
+            (2000, false, false, 100, false),
+            (2000, false, true, 2300, true),
+            (700, false, true, 100, true),
+            (2000, false, true, 9000, false),
+        ] {
+            let reading = Reading { age_ms, power_w: 0, holds_command, baseline_w: None, is_current: false };
+            let (lacks_acks, has_ticket) = (false, true);
+            let hello = Hello {
+                age_ms: greeted_ms,
+                baseline_w: 0,
+                headroom,
+                meter,
+                lacks_acks,
+                is_joining,
+                has_ticket,
+            };
+            let (mut joined, mut idle) = (Joined::default(), Headroom::default());
+            assert!(!joined.place(Some(&reading), Some(&hello), 1, &mut idle));
+            let expected = if obeys { [3000, 0] } else { [0, 3000] };
+            assert_eq!([joined.telling.headroom.up_w, idle.up_w], expected, "{reading:?} {hello:?}");
+        }
     }
 
     #[test]

@@ -94,9 +94,11 @@ impl<T: Serialize + Default> Default for Encoded<T> {
 }
 
 impl<T: DeserializeOwned> Encoded<T> {
-    /// Up to eight numbers at its end, which an earlier release doesn't send, are read as 0.
+    /// Up to 16 numbers at its end, which an earlier release doesn't send, are read as 0.
     pub fn decode(&self) -> Option<T> {
-        postcard::from_bytes(&self.0).or_else(|_| postcard::from_bytes(&[&self.0[..], &[0; 8]].concat())).ok()
+        postcard::from_bytes(&self.0)
+            .or_else(|_| postcard::from_bytes(&[&self.0[..], &[0; 16]].concat()))
+            .ok()
     }
 }
 

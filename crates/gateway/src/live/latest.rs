@@ -57,6 +57,7 @@ pub struct Read {
     pub power_w: i32,
     /// What it would draw if left alone, by the reading and the report.
     pub demand_w: i32,
+    pub holds_command: bool,
     /// It holds a command, and has no current report.
     pub is_unsure: bool,
 }
@@ -158,6 +159,7 @@ impl Latest {
             age_ms: if counts { age_ms } else { i32::MAX },
             power_w: seat.power_w(),
             demand_w: only_if(counts, demand_w),
+            holds_command: seat.holds_command(),
             is_unsure: seat.holds_command() & !seat.is_current(),
         }
     }
@@ -387,7 +389,7 @@ pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8])
         add(&mut sums.unsure, holds & !is_current, 1);
         add(&mut sums.power_w, is_heard, seat.power_w());
         add(&mut sums.ages_ms, is_heard, age_ms.max(0));
-        add_both(&mut sums.idle, is_heard & seat.is_in(Mode::Scheduled), offered_w);
+        add_both(&mut sums.idle, is_heard & !holds, offered_w);
 
         let delivered_w = only_if(is_current, seat.delivered_w());
         let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
@@ -508,8 +510,7 @@ mod tests {
         let is_slow = matches!(state.class(), Class::HeatPump | Class::Charger);
         let holding = if is_slow { &mut load.slow } else { &mut load.quick };
         match state.mode() {
-            Mode::Fault => {}
-            Mode::Scheduled => load.idle += offered,
+            Mode::Scheduled | Mode::Fault => load.idle += offered,
             Mode::Following | Mode::Overruling => {
                 holding.headroom += offered;
                 match is_named {

@@ -18,6 +18,8 @@ const WITHOUT_HELLO: u8 = UNUSUAL | USUAL;
 const WITHOUT_TICKET: u8 = UNREAD | UNUSUAL | USUAL;
 const WITHOUT_ACKS: u8 = UNREAD | UNUSUAL | AGED;
 const WITH_BOTH: u8 = UNREAD | UNUSUAL;
+/// No seat is of the last kind. That bit tells this hello from one that lacks acks.
+const SLOW_AND_JOINING: u8 = UNREAD | UNUSUAL | AGED | 1 << 7;
 /// Tickets end at most this late, as on a relay.
 const SWEEP_EVERY_MS: u64 = 1000;
 
@@ -33,6 +35,7 @@ struct Seat {
     until_ms: u32,
     meter: Meter,
     lacks_acks: bool,
+    is_joining: bool,
     /// False before the first hello, and once the last is forgotten.
     is_known: bool,
     has_ticket: bool,
@@ -81,13 +84,14 @@ impl Seat {
             headroom: Headroom { up_w: self.sides_w[0].into(), down_w: self.sides_w[1].into() },
             meter: self.meter,
             lacks_acks: self.lacks_acks,
+            is_joining: self.is_joining,
             has_ticket: self.has_ticket && is_believed,
         })
     }
 
     /// With a word that was made at `made_ms` or later.
     fn merged(self, Word { entry, age_ms, former_claim }: &Word, made_ms: u64) -> Self {
-        let Entry { device, hello: number, lacks_acks, life_ms, .. } = *entry;
+        let Entry { device, hello: number, lacks_acks, is_joining, life_ms, .. } = *entry;
         // A device that has left knows of no other seat while its hellos say that no relay answers.
         let claim = entry.claim.or(former_claim.filter(|_| entry.missed == [true; 2]));
         let is_news = if !self.is_known || life_ms > 0 && !self.has_ticket {
@@ -113,6 +117,7 @@ impl Seat {
             greeted_ms: (made_ms as u32).wrapping_sub((*age_ms).min(FORGOTTEN_MS as u32)),
             meter: claim.meter,
             lacks_acks,
+            is_joining: is_joining || !self.has_ticket || self.number.0 != number.0,
             is_known: true,
             has_left,
             ..ticket
@@ -242,6 +247,7 @@ impl Register {
             None => WITHOUT_HELLO,
             Some(Hello { has_ticket: false, .. }) => WITHOUT_TICKET,
             Some(Hello { lacks_acks: true, .. }) => WITHOUT_ACKS,
+            Some(Hello { is_joining: true, meter: Meter::Slow | Meter::Slower, .. }) => SLOW_AND_JOINING,
             Some(_) => WITH_BOTH,
         };
         if let Some(hello) = hello {

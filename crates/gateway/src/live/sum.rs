@@ -10,6 +10,7 @@ use nordlicht_core::loads::join::{
     FADING_MS, FORGOTTEN_MS, HEARD_MS, Hello, Joined, QUIET_MS, Reading, demand_w,
 };
 use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::Headroom;
 use nordlicht_store::seats_of;
 use nordlicht_wire::SeatId;
 
@@ -87,7 +88,7 @@ impl Seats<'_> {
                 {
                     unusual.push(latest[place], self.register.hello(seat));
                     places.push(place);
-                } else if self.place(seat, &mut load.joined) == Some(false) {
+                } else if self.place(seat, &mut load.joined, &mut load.idle) == Some(false) {
                     unheard += 1;
                     if latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS) {
                         sift(place);
@@ -95,7 +96,7 @@ impl Seats<'_> {
                 }
             }
             if let Some((unusual, places)) = together.map(|it| &mut **it) {
-                unheard += unusual.place(now_ms, self.most_w, &mut load.joined, &mut kinds);
+                unheard += unusual.place(now_ms, self.most_w, &mut load, &mut kinds);
                 if kinds[..places.len()].contains(&1) {
                     places.iter().zip(kinds).filter(|(_, it)| *it == 1).for_each(|(place, _)| sift(*place));
                 }
@@ -112,12 +113,12 @@ impl Seats<'_> {
 
     /// [Places](Joined::place) a seat. Returns whether it is heard, unless it has no word.
     #[inline(always)]
-    fn place(&self, seat: SeatId, joined: &mut Joined) -> Option<bool> {
+    fn place(&self, seat: SeatId, joined: &mut Joined, idle: &mut Headroom) -> Option<bool> {
         let (reading, hello) = self.words(seat);
         if reading.is_none() && hello.is_none() {
             return None;
         }
-        let is_heard = joined.place(reading.as_ref(), hello.as_ref(), 1);
+        let is_heard = joined.place(reading.as_ref(), hello.as_ref(), 1, idle);
         if let Some(reading) = reading {
             let stated_w = i64::from(self.latest[seat as usize].power_w());
             let (read_w, greeted_w) = (stated_w - reading.power_w, self.register.oversized_w(seat));
@@ -173,7 +174,7 @@ impl Seats<'_> {
 
     /// Puts a seat that is [steady](Self::steady_ms) in its part. Returns whether it has any word.
     pub fn place_steady(&self, seat: SeatId, joined: &mut Joined) -> bool {
-        let is_heard = self.place(seat, joined);
+        let is_heard = self.place(seat, joined, &mut Headroom::default());
         assert_ne!(is_heard, Some(true), "seat {seat} is not steady");
         is_heard.is_some()
     }

@@ -137,6 +137,7 @@ impl Plain {
                 headroom: power::Headroom { up_w: 3000, down_w: 0 },
                 meter,
                 lacks_acks: entry.lacks_acks,
+                is_joining: entry.is_joining,
                 has_ticket: now_ms < self.ticket_until_ms,
             })
         });
@@ -176,12 +177,14 @@ fn a_load_is_the_rule_applied_to_every_seat_whichever_speak_fall_silent_or_are_f
             if rng.random_bool(speaking / 4.0) {
                 let mut word = word(index, step, rng.random_range(-3000..3000));
                 word.entry.lacks_acks = rng.random_bool(0.3);
+                word.entry.is_joining = (index + step) % 3 == 0;
                 word.entry.claim.as_mut().unwrap().meter =
                     Meter::from_bits(rng.random_range(0..5_u8).saturating_sub(2));
                 word.entry.claim.take_if(|_| rng.random_bool(0.05));
                 // The other relay passes the same hello on, and may be late with an earlier one.
                 owner.greet(&[word]);
                 owner.answer(RELAYS[1], &excerpt(&[word, self::word(index, step - 1, 1)]));
+                word.entry.is_joining |= plain.ticket_until_ms + 1000 <= owner.now_ms;
                 (plain.hello, plain.ticket_until_ms) = (Some((owner.now_ms, word)), owner.now_ms + 9000);
             }
         }
@@ -189,12 +192,16 @@ fn a_load_is_the_rule_applied_to_every_seat_whichever_speak_fall_silent_or_are_f
         let load = owner.load_after(0);
         let (mut joined, mut heard) =
             (Joined { is_whole: load.joined.is_whole, ..Joined::default() }, (0, 0));
+        let mut idle = power::Headroom::default();
         for (reading, hello) in plain.iter().map(|it| it.words(owner.now_ms)) {
             hello.inspect(|it| joined.count(it, 1, 1));
-            if joined.place(reading.as_ref(), hello.as_ref(), 1) {
-                heard = (heard.0 + 1, heard.1 + reading.unwrap().power_w);
+            if joined.place(reading.as_ref(), hello.as_ref(), 1, &mut idle) {
+                let reading = reading.unwrap();
+                heard = (heard.0 + 1, heard.1 + reading.power_w);
+                idle.up_w += 3000 * i64::from(!reading.holds_command && reading.baseline_w.is_some());
             }
         }
+        assert_eq!(load.idle, idle, "step {step}");
         assert_eq!((load.joined, (load.devices, load.power_w)), (joined, heard), "step {step}");
         dormant_steps += u32::from(owner.headrooms.dormant.is_in_use());
         (0..3).for_each(|it| parts[it] += [joined.telling, joined.quiet, joined.gone][it].seats);

@@ -1,12 +1,13 @@
-//! [`Joined::place`] for many seats at once.
+//! [`Joined::place`](nordlicht_core::loads::join::Joined::place) for many seats at once.
 //!
 //! An overloaded gateway hears few of its devices, and the rule would take each of the others by itself, ten times a second.
 //! That would make the overload worse. So this is the rule without branches, which the compiler vectorises. The tests compare the two.
 
 use multiversion::multiversion;
 use nordlicht_core::loads::join::{
-    FADING_MS, HEARD_MS, Hello, Joined, LATER_MS, Part, QUIET_MS, TELLING_MS, awaited_ms,
+    FADING_MS, HEARD_MS, Hello, LATER_MS, Part, QUIET_MS, TELLING_MS, awaited_ms,
 };
+use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_wire::{Meter, Values};
 
@@ -19,8 +20,9 @@ const HAS_HELLO: i32 = 1;
 const HAS_TICKET: i32 = 2;
 const LACKS_ACKS: i32 = 4;
 const VOTES: i32 = 8;
+const IS_JOINING: i32 = 16;
 /// The bits from here on are for how long a slow meter is [awaited](awaited_ms).
-const AWAITED_SHIFT: u32 = 4;
+const AWAITED_SHIFT: u32 = 5;
 
 /// Seats that have a device, and no figure beyond the rating.
 pub struct Unusual {
@@ -44,7 +46,10 @@ impl Unusual {
                 Meter::Quick => VOTES,
                 slow => awaited_ms(slow) << AWAITED_SHIFT,
             };
-            let ticket = only_if(it.has_ticket, HAS_TICKET | ticket | only_if(it.lacks_acks, LACKS_ACKS));
+            let ticket = only_if(
+                it.has_ticket,
+                HAS_TICKET | ticket | only_if(it.lacks_acks, LACKS_ACKS) | only_if(it.is_joining, IS_JOINING),
+            );
             let Headroom { up_w, down_w } = it.headroom;
             [HAS_HELLO | ticket, it.age_ms, it.baseline_w as i32, up_w as i32, down_w as i32]
         });
@@ -55,7 +60,13 @@ impl Unusual {
 
     /// Places the seats and forgets them. Returns how many have a word and are not heard. `overtaken` gets a 1 for each that
     /// is unheard although its reading is fresh.
-    pub fn place(&mut self, now_ms: u32, most_w: u32, joined: &mut Joined, overtaken: &mut [u8]) -> u32 {
+    pub fn place(
+        &mut self,
+        now_ms: u32,
+        most_w: u32,
+        Load { joined, idle, .. }: &mut Load,
+        overtaken: &mut [u8],
+    ) -> u32 {
         let sums = sum(self, now_ms, most_w, &mut overtaken[..self.count]);
         self.count = 0;
         let headroom = |[up_w, down_w]: [i32; 2]| Headroom { up_w: up_w.into(), down_w: down_w.into() };
@@ -66,6 +77,7 @@ impl Unusual {
             *part += Part { seats: seats.cast_unsigned(), headroom: headroom([up_w, down_w]), demand_w };
         }
         (0..2).for_each(|side| joined.unclaimed_w[side] += i64::from(sums.unclaimed_w[side]));
+        *idle += headroom(sums.idle);
         joined.unsure += headroom(sums.unsure);
         joined.unsure_delivered_w += i64::from(sums.unsure_delivered_w);
         joined.fading_w += i64::from(sums.fading_w);
@@ -83,6 +95,7 @@ struct Sums {
     fading_w: i32,
     unsure_delivered_w: i32,
     unsure: [i32; 2],
+    idle: [i32; 2],
     unclaimed_w: [i32; 2],
     /// For the telling, the quiet and the gone: the figures of a [`Part`].
     parts: [[i32; 5]; 3],
@@ -107,17 +120,24 @@ fn sum(seats: &Unusual, now_ms: u32, most_w: u32, overtaken: &mut [u8]) -> Sums 
             (greeted_w.max(least_w), greeted_w.wrapping_neg().max(least_w));
 
         let is_fresh = read.age_ms < HEARD_MS;
-        let is_heard = is_fresh & !(lacks_acks & has_greeted_since);
+        let has_joined = (flags & IS_JOINING != 0)
+            & !votes
+            & !read.holds_command
+            & (LATER_MS.max(greeted_ms.wrapping_sub(LATER_MS)) < read.age_ms);
+        let is_heard = is_fresh & !(lacks_acks & has_greeted_since) & !has_joined;
         let tells = (lacks_acks | has_ticket & !votes) & has_greeted_since & (greeted_ms < TELLING_MS);
         let is_awaited = has_ticket & !votes & (read.age_ms < flags >> AWAITED_SHIFT);
         let is_telling = !is_heard & (tells | is_awaited);
         let is_quiet = !is_heard & !is_telling & votes & (read.age_ms.min(greeted_ms) < QUIET_MS);
         let is_gone = !is_heard & !is_telling & !is_quiet;
+        let is_idle = is_telling & is_awaited & !lacks_acks & !has_joined & !read.holds_command;
 
         overtaken[index] = u8::from(is_fresh & !is_heard);
         add(&mut sums.unheard, !is_heard & (has_hello | (read.age_ms != i32::MAX)), 1);
         add(&mut sums.silent_voters, (is_quiet | is_gone) & votes, 1);
-        add(&mut sums.awaited, is_telling & is_awaited & !lacks_acks, 1);
+        add(&mut sums.awaited, is_telling & is_awaited & !lacks_acks & !is_idle, 1);
+        add(&mut sums.idle[0], is_idle, up_w);
+        add(&mut sums.idle[1], is_idle, down_w);
         add(&mut sums.fading_w, !is_heard & (read.age_ms < FADING_MS), read.power_w);
         let is_unsure = is_heard & has_ticket & read.is_unsure;
         add(&mut sums.unsure_delivered_w, is_unsure, greeted_w.wrapping_sub(read.power_w));
@@ -128,9 +148,10 @@ fn sum(seats: &Unusual, now_ms: u32, most_w: u32, overtaken: &mut [u8]) -> Sums 
         add(&mut sums.unclaimed_w[1], is_unclaimed, feed_w.wrapping_sub(claimed_feed_w).max(0));
         let [telling, quiet, gone] = &mut sums.parts;
         let place = |[seats, up, down, draw, feed]: &mut [i32; 5], is_in: bool| {
-            add(seats, is_in & has_ticket, 1);
-            add(up, is_in & has_ticket, up_w);
-            add(down, is_in & has_ticket, down_w);
+            let may_obey = is_in & has_ticket & !is_idle;
+            add(seats, may_obey, 1);
+            add(up, may_obey, up_w);
+            add(down, may_obey, down_w);
             add(draw, is_in, draw_w);
             add(feed, is_in, feed_w);
         };

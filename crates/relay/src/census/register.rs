@@ -134,7 +134,7 @@ impl Register {
     pub fn set_rating_w(&mut self, rating_w: u32) {
         if self.sums.rating_w != rating_w {
             self.seats.iter().for_each(|seat| self.sums.count(&seat.get(), -1));
-            self.sums.rating_w = rating_w;
+            self.sums.set_rating_w(rating_w);
             self.seats.iter().for_each(|seat| self.sums.count(&seat.get(), 1));
             self.encoded = None;
         }

@@ -14,8 +14,9 @@ pub struct Sums {
     pub claims: Claims,
     /// Up and down.
     pub stores: Box<[Stores; 2]>,
-    /// The feeder's `largest_device_w`. Change it only while no seat is counted.
+    /// The feeder's `largest_device_w`, and the highest that it has been.
     pub rating_w: u32,
+    highest_rating_w: u32,
     oversized: BTreeSet<(DeviceId, SeatId)>,
 }
 
@@ -32,6 +33,11 @@ fn add_demand(demand_w: &mut [i64; 2], baseline_w: i32, sign: i32) {
 }
 
 impl Sums {
+    /// Call it only while no seat is counted.
+    pub fn set_rating_w(&mut self, rating_w: u32) {
+        (self.rating_w, self.highest_rating_w) = (rating_w, rating_w.max(self.highest_rating_w));
+    }
+
     /// Adds a seat, or with a `sign` of -1 takes it out.
     pub fn count(&mut self, seat: &Seat, sign: i32) {
         let Some(claim) = seat.entry.claim.as_ref().filter(|_| seat.kept_until.is_some()) else { return };
@@ -46,6 +52,12 @@ impl Sums {
         }
         if seat.is_left {
             return;
+        }
+        if seat.until.is_some() {
+            // Its ticket was for a claim within the rating, so a later claim in a wrong unit takes no region's order.
+            let [up_w, down_w] =
+                [claim.up_w, claim.down_w].map(|it| it.min(self.highest_rating_w.saturating_mul(2)));
+            self.claims.outgrown += headroom(&Claim { up_w, down_w, ..*claim }, sign);
         }
         if !is_believed {
             let key = (seat.entry.device, seat.entry.seat);
@@ -84,5 +96,28 @@ impl Sums {
             sums.energy_down_wh += i64::from(sign) * i64::from(claim.down_wh);
             stores[1].add(claim.down_w.into(), claim.down_wh.into(), sign.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::Mono;
+    use nordlicht_core::message::census::Entry;
+
+    use super::*;
+
+    #[test]
+    fn an_oversized_device_may_obey_while_it_has_a_ticket_with_what_a_ticket_can_be_worth() {
+        let outgrown_w = |ratings_w: &[u32], down_w, until| {
+            let claim = Some(Claim { baseline_w: -105_000, down_w, ..Claim::default() });
+            let (entry, mut sums) = (Entry { claim, ..Entry::default() }, Sums::default());
+            ratings_w.iter().for_each(|rating_w| sums.set_rating_w(*rating_w));
+            sums.count(&Seat { entry, until, kept_until: Some(Mono(9)), ..Seat::default() }, 1);
+            sums.claims.outgrown.down_w
+        };
+        assert_eq!(outgrown_w(&[100_000], 105_000, Some(Mono(1))), 105_000);
+        assert_eq!(outgrown_w(&[100_000], 105_000, None), 0);
+        assert_eq!(outgrown_w(&[100_000], 16_000_000, Some(Mono(1))), 200_000);
+        assert_eq!(outgrown_w(&[200_000, 10_000], 105_000, Some(Mono(1))), 105_000);
     }
 }

@@ -101,6 +101,10 @@ pub enum Mishap {
     Deaf,
     /// They have no headroom, and say so.
     Empty,
+    /// They have half of their headroom, and say so.
+    Shaded,
+    /// They are beyond their feeder's rating, so they get no new ticket.
+    Oversized,
     /// They are offline and have no power.
     Off,
     /// They are on another feeder, as its roll says.
@@ -120,6 +124,8 @@ pub struct Feeder {
     pub baseline_s: f64,
     /// How long after a change of its headroom that is reported.
     pub headroom_late_s: f64,
+    /// A hello tells of such a change at the next multiple of this time.
+    pub news_every_s: f64,
     /// Its own demand moves from each of these seconds to these watts, within `rise_s`.
     pub demand_w: Vec<(f64, f64)>,
     pub rise_s: f64,
@@ -147,6 +153,7 @@ impl Feeder {
             own_w: Vec::new(),
             baseline_s: 20.0,
             headroom_late_s: 0.2,
+            news_every_s: TICK_S,
             demand_w: vec![(0.0, 0.0)],
             rise_s: TICK_S,
             waves: 0.0,
