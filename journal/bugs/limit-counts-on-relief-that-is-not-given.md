@@ -14,4 +14,4 @@
 
 **Cost:** each load has three more numbers.
 
-**Left:** headroom that returns at once still acts on the order in force for about 0.4 s, which can pass the other limit. A lower order would withhold relief that the feeder needs.
+**Left,** and since fixed: [returning-headroom-passes-limit](returning-headroom-passes-limit.md).

@@ -1,6 +1,6 @@
 # loops-miss-rarely
 
-**Fixed.** What is left is an assumption, and is marked. **Found by** the seeded model of both loops, with more seeds than CI plays.
+**Open in part.** What is left is an assumption, and is marked. **Found by** the seeded model of both loops, with more seeds than CI plays.
 
 **Shows:** of the first 5,000 seeds, 4 miss a dispatch by 5 to 9% for some seconds. In 1 an overload lasts 2.3 s, and in 2 a feeder gets up to 22% of its limit more relief than it needs. The first 1,000 gate CI.
 Which seeds fail changes with any change of timing.

@@ -1,6 +1,6 @@
 # mostly-offline-feeder-stays-overloaded
 
-**Open.** No design can end it, so it is an assumption, and is marked. It is a cost of [allowing for silent devices](../silent-devices.md).
+**Open,** and marked. It is a cost of [allowing for silent devices](../silent-devices.md).
 
 **Shows:** a feeder's demand is twice its limit, and 85% of its devices go offline. The rest could hold it, but it stays overloaded until the silent ones' tickets end.
 
@@ -16,4 +16,4 @@ Either sends healthy devices to their defaults first, the first in the whole reg
 
 **Mark:** in both worlds the feeder is [published](../feeders-at-risk.md) with a range that has its true load, and as at risk while that passes the limit.
 
-**Test:** `a_mostly_silent_feeder_gets_no_relief_that_would_pass_the_other_limit_and_is_marked` plays both worlds.
+**Test:** `a_mostly_silent_feeder_gets_no_relief_that_would_pass_the_other_limit_and_is_marked` plays both worlds. `known_mostly_offline_feeder_stays_overloaded` demands the 2 s.

@@ -10,13 +10,16 @@ from harness import Appliance, Trace
 
 from ..case import Stage, Wrong, need, timed_case, verdict
 from ..dispatch import limit
-from .appliances import CHARGER, inverter, mark, running, usual
+from .appliances import CHARGER, inverter, mark, usual
 
 
 @timed_case
 def relief_overloads_beside_oversized_park(stage: Stage) -> Wrong | None:
     chargers = [Appliance(10_000, 10_000, 0, CHARGER) for _ in range(11)]
-    cluster, fleet = running(stage, [12, 10], [inverter(150_000), *chargers])
+    cluster, fleet = stage.started([12], appliances=chargers)
+    cluster.order("default-limit", "--w-per-device", "500000")
+    fleet.appliances[11] = inverter(150_000)
+    fleet.switch_on([11])
     if stage.control:
         cluster.order("largest-device", "0", "--watts", "200000")
     time.sleep(4)

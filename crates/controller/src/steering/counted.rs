@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::{Holding, Joined, Load};
-use nordlicht_core::message::power::Headroom;
 use nordlicht_wire::{Class, Meter};
 
 use super::SIGNS;
@@ -64,8 +63,16 @@ impl CountedDevices {
 
     /// The part of the counted headroom whose answer to an activation shows late: it waits, or has slow meters.
     pub fn late(&self) -> Swing {
-        let waiting = self.claims.waiting().into_iter().map(|(_, headroom)| headroom);
-        self.counted().min(waiting.chain([self.claims.abstaining]).sum::<Headroom>().into())
+        self.counted().min(self.waiting() + self.claims.abstaining.into())
+    }
+
+    /// The headroom that may go on giving an old activation for a while: it waits, its class acts slowly, or it is oversized.
+    pub fn slow_to_let_go(&self) -> Swing {
+        self.counted().min(self.waiting() + self.slow()) + self.claims.outgrown.into()
+    }
+
+    fn waiting(&self) -> Swing {
+        self.claims.waiting().into_iter().map(|(_, headroom)| headroom.into()).sum()
     }
 
     /// For so much longer than the others, the slowest meter may show the past.
@@ -156,7 +163,8 @@ impl CountedDevices {
         let mut load = *load;
         let reported = Swing::from(load.quick.headroom) + load.slow.headroom.into();
         if load.joined.is_whole {
-            let covered = reported.min(heard_claims(&load) + self.claims.departing.into()).share_of(reported);
+            let moved = self.claims.departing.beyond(self.claims.outgrown);
+            let covered = reported.min(heard_claims(&load) + moved.into()).share_of(reported);
             for Holding { headroom, outdated, .. } in [&mut load.quick, &mut load.slow] {
                 [*headroom, *outdated] = [*headroom, *outdated].map(|it| (Swing::from(it) * covered).into());
             }

@@ -62,7 +62,7 @@ pub struct Delivery {
     unmeasured: Tally,
     /// The longest that devices say they wait.
     wait: Ways<Duration>,
-    /// The loads may show a time this long ago.
+    /// The loads may be so much older than usual.
     behind: Duration,
 }
 
@@ -108,7 +108,7 @@ pub struct Dispatcher {
     /// By the devices' word, unless there is no dispatch.
     asked: Option<f32>,
     /// The last of those other than 0. The gain is of its direction, and is measured only while the devices move that way.
-    way: f32,
+    pub way: f32,
     /// The gain could not be measured since the activation was last new.
     is_ungauged: bool,
     /// It has never been measured on nearly all feeders, and takes the rest at their word.

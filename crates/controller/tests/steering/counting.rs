@@ -216,6 +216,20 @@ fn their_dip_is_bounded_beside_heard_and_unheard_devices() {
     }
 }
 
+#[test]
+#[ignore = "known issue"]
+fn known_newcomers_dip_full_feeder() {
+    let [heard, unheard] =
+        [None, Some((Mishap::Unheard, 10.0))].map(|it| joined(BATTERIES, 667, it).run(30.0));
+    assert_dip(&heard, 0.8);
+    assert_dip(&unheard, 3.0);
+    let least = [heard, unheard].map(|it| it.span(4.0..30.0, |it| it.loads[0]).0);
+    assert!(
+        least.iter().all(|it| *it >= 0.9),
+        "known issue: beside heard and unheard devices, it dips to {least:.2?}"
+    );
+}
+
 /// The manual assumes that devices state their delay.
 #[test]
 fn ones_that_hide_their_delay_keep_their_room_only_until_they_let_go() {

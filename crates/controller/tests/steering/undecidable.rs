@@ -54,6 +54,16 @@ fn a_mostly_silent_feeder_gets_no_relief_that_would_pass_the_other_limit_and_is_
     }
 }
 
+#[test]
+#[ignore = "known issue"]
+fn known_mostly_offline_feeder_stays_overloaded() {
+    let makes = [850, 150].map(|count| Make { count, up_w: 60e3, down_w: 60e3, ..BATTERIES });
+    let region = befall(Region { ticket_s: 9.0, ..overloaded(&makes, 2.0) }, Mishap::Offline);
+    let over_s = assert_held(&region, 20.0..40.0, 0.9, 1.0).over_limit_s();
+    assert!(over_s < 6.5, "it has got worse: {over_s:.1} s");
+    assert!(over_s < 2.0, "known issue: with 85% offline, the feeder is overloaded for {over_s:.1} s");
+}
+
 /// The earlier devices fill the limit. Nothing yet shows whether they will hear the lower order.
 #[test]
 fn newcomers_overload_no_feeder_whether_or_not_the_others_have_just_lost_their_links() {
