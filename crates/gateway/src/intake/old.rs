@@ -102,6 +102,7 @@ impl Taken {
         plain: &Range<Window>,
         source: u32,
         (ledger, seats): (&mut Ledger, usize),
+        takes_no_frequency: bool,
     ) -> usize {
         let (seat, first, interval) = (cells[0].seat(), cells[0].window(), cells[0].interval());
         let (stretch, dense) = (Stretch::of(first), interval == Interval::Ms200);
@@ -111,6 +112,9 @@ impl Taken {
             let (row, slot) = (cell.row(), cell.slot());
             let new = bit(dense, row.window.0.wrapping_sub(first.0), slot);
             if new == 0 || !windows.contains(&row.window) || !row.values.is_valid() || row.values.is_carried {
+                break;
+            }
+            if !takes_no_frequency && row.values.frequency().is_none() {
                 break;
             }
             let claims = ledger.claims_at(row.window, (slot, interval), seats, true);
@@ -280,7 +284,13 @@ impl Intake {
             let plain =
                 if self.seat_states[seat as usize].ends { Window(0)..Window(0) } else { plain.clone() };
             while let Some(&first) = rest.first() {
-                let count = self.old.taken.claim(rest, &plain, taking.source, (context.ledger, seats));
+                let count = self.old.taken.claim(
+                    rest,
+                    &plain,
+                    taking.source,
+                    (context.ledger, seats),
+                    context.takes_no_frequency,
+                );
                 if count == 0 {
                     self.take_opened(&frame.reading(self.feeder, first), taking, context);
                 }

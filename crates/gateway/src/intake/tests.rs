@@ -217,6 +217,9 @@ fn a_reading_without_a_frequency_counts_once_all_are_upgraded() {
         Reading { values: Values { frequency_mhz: Values::NO_FREQUENCY, ..measured.values }, ..measured };
     bench.retry(&[lacking]);
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
+    let backlog = [5200, 5000].map(|age_ms| Reading { values: lacking.values, ..reading(1, age_ms) });
+    bench.take_any(intake::Frames::Batch(&batch(&backlog)));
+    assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid); 3]);
 
     bench.takes_no_frequency = true;
     let [(_, ack)] = bench.retry(&[lacking])[..] else { panic!("not one ack") };
