@@ -57,12 +57,13 @@ impl Node {
     pub fn start(config: &NodeConfig) -> Result<Self> {
         start_logging();
         let id = config.id;
+        if id.role == Role::Gateway {
+            crate::legacy::refuse_unbrought_readings(&config.data)?;
+            crate::legacy::await_noted_disk(&config.data)?;
+        }
         let real = RealDisk::open(&config.data)?;
         let owner = crate::owner_file(&config.secrets.cluster(), id);
         let found = folder::inspect(&real, config)?;
-        if id.role == Role::Gateway {
-            crate::legacy::refuse_unbrought_readings(&config.data)?;
-        }
         let real = Arc::new(real.named(owner.clone(), folder::format_file(id.role)));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;

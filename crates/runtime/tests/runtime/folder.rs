@@ -131,3 +131,19 @@ fn a_gateway_refuses_to_leave_behind_the_readings_that_release_0_5_saved_beside_
         assert_eq!(error.as_ref().is_some_and(|it| it.contains("run 0.5.1")), is_refused, "{error:?}");
     }
 }
+
+#[test]
+fn a_gateway_waits_for_the_disk_that_release_0_5_has_noted() {
+    let cluster = Cluster::new();
+    let config = cluster.config(GATEWAY);
+    let note = config.data.with_extension("unmounted").join("mount-point");
+    [note.parent().unwrap(), &config.data].map(fs::create_dir_all).into_iter().for_each(Result::unwrap);
+    fs::write(&note, "0").unwrap();
+    std::thread::scope(|scope| {
+        let start = scope.spawn(|| Node::start(&config).is_ok());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let has_waited = !start.is_finished();
+        fs::write(config.data.join("use-this-disk"), "").unwrap();
+        assert!(has_waited && start.join().unwrap() && !note.exists());
+    });
+}
