@@ -105,6 +105,12 @@ impl Process {
         format!("{status}{words} (see {})", self.log.display())
     }
 
+    /// Why a node gets no work, if that is the last line of its log.
+    pub fn complaint(&self) -> Option<String> {
+        let log = std::fs::read_to_string(&self.log).ok()?;
+        Some(log.lines().next_back()?.split_once("not serving: ")?.1.to_owned())
+    }
+
     fn pid(&self) -> Pid {
         Pid::from_raw(self.child.id() as i32)
     }

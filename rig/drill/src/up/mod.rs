@@ -2,7 +2,7 @@
 
 mod screen;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::mpsc::{self, Receiver};
@@ -54,13 +54,19 @@ pub fn run(dir: &Path, devices: Option<u32>) -> Result<ExitCode> {
         ));
     }
 
-    let started = Instant::now();
+    let (started, mut complaints) = (Instant::now(), BTreeSet::new());
     let (mut simulator, mut status, mut playing) = (None::<Simulator>, None, false);
     while interrupt.signal().is_none() {
         std::thread::sleep(REFRESH);
         status = statuses.try_iter().last().unwrap_or(status);
         for note in nodes.tend(simulator.is_some())? {
             screen.note(&note);
+        }
+        // Without an aggregator, no status says why nodes wait.
+        for complaint in nodes.running.values().filter(|_| status.is_none()).filter_map(Process::complaint) {
+            if complaints.insert(complaint.clone()) {
+                screen.note(&format!("{complaint}, under {}.", dir.join("nodes").display()));
+            }
         }
         let ready = status
             .as_ref()
