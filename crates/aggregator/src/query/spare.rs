@@ -68,6 +68,10 @@ impl View {
                 Role::Coordinator | Role::Controller if !rest.keeps_leases() => {
                     "no controller would get a lease"
                 }
+                Role::Coordinator if self.is_last_to_serve_new_gateways(node) => {
+                    "gateways of release 0.6 would take no new roster; to go back to 0.5, first upgrade the other \
+                     coordinators again, and then begin with the gateways"
+                }
                 Role::Relay | Role::Controller if !rest.keeps_relays(&pairs) => {
                     "some feeders would have no relay that a controller and their devices reach"
                 }
@@ -76,6 +80,15 @@ impl View {
             Some(format!("without {node}, {cost}"))
         };
         self.map.nodes.keys().filter_map(cost).collect()
+    }
+
+    /// A gateway of release 0.6 works only under a roster whose print a coordinator of that release has told it.
+    fn is_last_to_serve_new_gateways(&self, coordinator: NodeId) -> bool {
+        let new = |role| {
+            let all = self.map.with_role(role).map(|(node, _)| node);
+            all.filter(|node| self.report(*node).is_some_and(|it| it.version >= [0, 6, 0]))
+        };
+        new(Role::Coordinator).eq([coordinator]) && new(Role::Gateway).next().is_some()
     }
 
     /// Placement gives such a gateway no feeders, so none of its writes fails.
