@@ -40,7 +40,7 @@ The first row's stories differ a little from the others': they had no mounts und
 | A further restore forgot that a comparison was due, and showed the windows of a named shortfall as `final` | 6 of 80 with a snapshot | [Fixed](no-count-falls.md#the-rule) |
 | A named loss hid a neighbour's shortfall | 1 of 500 | [Fixed](no-count-falls.md#wrong-guesses) |
 | `losses` ended each loss when it was found, though its marks reach 10 s further. Readings that were lost in those seconds were marked, and in no listed loss | 2 of 600 | Fixed: the list has what is marked |
-| An old copy of a lost disk withdraws that disk's loss after a restore, and no aggregator has a count from after the copy | 4 of 500 | [Impossible to notice](unwitnessed-setback.md) with what is stored. The stories no longer play a copy of a lost disk |
+| An old copy of a lost disk withdraws that disk's loss after a restore, and no aggregator has a count from after the copy | 4 of 500 | [Impossible to notice](unwitnessed-setback.md), so that time is now [a possible loss](bugs/unwitnessed-setback.md) |
 | After a second restore, `final` windows omit unacked readings that pages list, and lack the flag `late` | 446 | [Fixed](bugs/restore-hides-late-reading.md) |
 | A gateway acked readings on a new folder for 300 ms, and its former folder then passed for whole, since the catalogue had the new log as empty | 709 | Fixed: any log that follows an empty replacement counts as not whole |
 | An enrolment took effect after its refusal, through a retry that had crossed that refusal | 785 | [Fixed](bugs/refused-enrolment-acts.md) |

@@ -18,22 +18,19 @@ Take a cluster up to a moment T, with a backup from before T.
 The devices lose power too, and keep no acks. So the servers start from the same bytes, and hear the same. They must give the same answers, yet only the first world has lost nothing.
 An old copy that withdraws a loss is the same pair: the folder of T returns late, and is the whole lost disk in one world and an old copy in the other. Aggregators that keep their disks, but saved nothing after T, change nothing.
 
-`a_folder_that_went_back_without_a_witness_answers_like_a_sound_one_and_any_count_exposes_it` plays the three worlds from one seed. It demands the same readings and no loss in all, and a named loss in just the last two once the aggregators keep their counts.
+`the_time_after_a_lone_folders_end_is_named_with_or_without_a_witness` plays the three worlds from one seed.
 
 ## Doubting instead
 
-A mark can only go on all three worlds. None of these was built.
+A mark can only go on all three worlds.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
+| No mark | Release 0.6.0. An outside test then [lost 64 of 64 readings](bugs/unwitnessed-setback.md) in `final` windows |
 | A `possible` loss for all undone time that rests on one folder | No restore with a dead gateway would ever become `final`, though its partner is sound |
-| The same, only from the folder's last reading to the restore | The best of them, since in the sound world that time is the outage and has no readings. But each such restore would raise a loss that nothing withdraws, the catalogue doesn't know a log's last reading, and two gateways that both went back would still pass |
+| **The same, only from the folder's last reading to the restore** | Chosen. In the sound world that time is the outage. Nothing withdraws the loss, and two gateways that both went back in their own folders still pass unless an aggregator has counted more |
 | A `possible` loss from the last reading at every restore | It covers all, and so says nothing that the restore itself doesn't |
-
-Today that time is `stale` until it has been [compared](no-count-falls.md), if a log was lost unheard.
 
 ## What would narrow it
 
 Only a further witness does: memos with each log's length, written every few seconds, or devices that stay on and tell their last ack. Each leaves the same proof for the worlds in which that witness is gone too.
-
-The stories still play no old copy of a lost disk. It could return in the seeds that spare the aggregators' disks, once each feeder has a saved count from after the copy. That was not tried.

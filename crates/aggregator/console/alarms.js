@@ -78,7 +78,12 @@ export class Alarms {
     if (status.restored_to)
       this.#raise(
         "grave",
-        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders${status.roster_lost ? ", enrolments, revocations" : ""} and changes of nodes are undone. Repeat them before you resume.${status.roster_unsure ? " ENROLMENTS MAY BE UNDONE too: check that the last ones hold." : ""}`,
+        `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders and changes of nodes are undone. Repeat them before you resume.`,
+      );
+    if (status.roster_lost || status.roster_unsure)
+      this.#raise(
+        status.restored_to ? "grave" : "warning",
+        `ENROLMENTS MAY BE UNDONE: check that the last enrolments and revocations before ${status.roster_doubted_until ? `${date(status.roster_doubted_until)} UTC` : "the restore"} hold.`,
       );
     if (status.roster_recovery)
       this.#raise("grave", `NO READING IS SAVED until the roster is recovered: ${status.roster_recovery}.`);

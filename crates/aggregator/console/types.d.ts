@@ -110,6 +110,7 @@ interface Status {
   roster_recovery: string | null;
   roster_lost: boolean;
   roster_unsure: boolean;
+  roster_doubted_until: number | null;
   emergency_stop: boolean;
   settings_stale: boolean;
   losses: { at: number; feeders: number[]; possible: boolean; contested: boolean }[];

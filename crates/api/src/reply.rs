@@ -714,12 +714,16 @@ pub struct Status {
     /// While the roster is being recovered after a restore, and so no reading is saved: what that waits for, in words.
     #[serde(default)]
     pub roster_recovery: Option<String>,
-    /// With `restored_to`: no disk had the last roster, so later enrolments and revocations of devices are undone too.
+    /// After a restore no disk had the last roster, so enrolments and revocations of devices are undone too. No `resume`
+    /// ends this.
     #[serde(default)]
     pub roster_lost: bool,
-    /// With `restored_to`: they may be, since two gateways' disks are missing or may have gone back.
+    /// They may be: after a rebuild, or with `restored_to` if two gateways' disks are missing or may have gone back.
     #[serde(default)]
     pub roster_unsure: bool,
+    /// With `roster_lost`, or after a rebuild: enrolments from this time on hold.
+    #[serde(default)]
+    pub roster_doubted_until: Option<u64>,
     /// The gateways that serve nothing, since their disks have enrolments that the cluster lacks.
     #[serde(default)]
     pub foreign_rosters: Vec<String>,

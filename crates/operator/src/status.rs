@@ -108,18 +108,26 @@ pub fn render(status: &Status) -> String {
             .iter()
             .map(|why| format!("NO READING IS SAVED until the roster is recovered: {why}.")),
     );
+    let when =
+        status.roster_doubted_until.map(nordlicht_api::moment::text).unwrap_or("the restore".to_owned());
     if status.roster_lost {
+        lines.push(format!(
+            "NO DISK HAD THE LAST ROSTER, so enrolments and revocations of devices from before {when} may be undone. Repeat \
+             those since the backup in their order, unless you have."
+        ));
+    }
+    let is_old = |version: &String| version.starts_with("0.5.");
+    if status.restored_to.is_some() && status.nodes.iter().flat_map(|it| &it.version).any(is_old) {
         lines.push(
-            "NO DISK HAD THE LAST ROSTER, so later enrolments and revocations of devices are undone too. Repeat them in their order."
+            "ENROLMENTS ARE UNDONE too, since a node runs release 0.5. Repeat them in their order."
                 .to_owned(),
         );
     }
     if status.roster_unsure {
-        lines.push(
-            "ENROLMENTS MAY BE UNDONE, since two gateways' disks are missing or may have gone back. Check that the last \
-             enrolments and revocations hold, and repeat only those that don't."
-                .to_owned(),
-        );
+        lines.push(format!(
+            "ENROLMENTS MAY BE UNDONE, since two gateways' disks were missing or may have gone back. Check that the last \
+             enrolments and revocations before {when} hold, and repeat only those that don't."
+        ));
     }
     lines.extend(status.foreign_rosters.iter().map(|gateway| {
         format!("{gateway} HAS ENROLMENTS THAT THE CLUSTER LACKS, and serves nothing. Set its folder aside, which may have the last copy of readings, and start it on an empty one.")

@@ -60,6 +60,11 @@ impl Folders {
         self.committed.get(&aggregator).is_some_and(|committed| committed.lacks_history)
     }
 
+    /// Whether the gateway's folder has replaced another since the catalogue checked this `boot`.
+    pub fn is_replaced_since(&self, gateway: NodeId, boot: u64) -> bool {
+        self.committed.get(&gateway).is_some_and(|committed| committed.checked_before == Some(boot))
+    }
+
     pub(super) fn is_unused(&self) -> bool {
         self.version == 0
     }

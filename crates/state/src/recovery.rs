@@ -69,6 +69,10 @@ pub struct LastKnown {
 }
 
 impl Recovery {
+    pub fn last_changes(&self) -> Option<u64> {
+        self.last_changes
+    }
+
     /// How many feeders of this offer are in the log.
     pub fn staged_of(&self, offer: Offer) -> usize {
         self.staged.as_ref().filter(|(of, _)| *of == offer).map_or(0, |(_, rolls)| rolls.len())

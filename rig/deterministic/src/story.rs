@@ -15,6 +15,9 @@ use crate::{MS, Micros, STEP};
 /// disks are spared in those seeds.
 const SNAPSHOTS_ONE_IN: u64 = 4;
 
+/// From this seed on, the nodes start in any order after a restore. The kept seeds below it stay what they were.
+const FIRST_STAGGERED: u64 = 2000;
+
 /// An aggregator has saved the count of a window this long after it.
 pub const COUNTS_SAVED_WITHIN: Micros = 14_000 * MS;
 
@@ -59,6 +62,8 @@ pub enum Act {
     Suffer(Fault),
     /// Servers and devices lose power for so long that all earlier time is sealed.
     Outage,
+    /// The node starts this much later than the others after the next restore.
+    Delay(NodeId, Micros),
     Restore(Restore),
     /// Every gateway that has died is replaced by an empty one under the same name.
     ReplaceDead,
@@ -78,7 +83,27 @@ impl Story {
         for _ in 0..rng.random_range(2..=4) {
             story.add_episode(rng, seed.is_multiple_of(SNAPSHOTS_ONE_IN));
         }
+        if seed >= FIRST_STAGGERED {
+            story.stagger(rng);
+        }
         story
+    }
+
+    /// Delays whole roles at each restore, and single nodes further.
+    fn stagger(&mut self, rng: &mut SmallRng) {
+        let counts =
+            [(Role::Coordinator, 3), (Role::Gateway, self.gateways), (Role::Aggregator, 2), (Role::Relay, 2)];
+        let mut draw = |one_in| if rng.random_ratio(1, one_in) { 3 * draw_pause(rng) } else { 0 };
+        for act in std::mem::take(&mut self.acts) {
+            for (role, count) in counts.into_iter().filter(|_| matches!(act, Act::Restore(_))) {
+                let common = draw(3);
+                let delays = (0..count).map(|index| (role.node(index), common + draw(5)));
+                self.acts.extend(
+                    delays.filter(|(_, delay)| *delay > 0).map(|(node, delay)| Act::Delay(node, delay)),
+                );
+            }
+            self.acts.push(act);
+        }
     }
 
     /// Up to five acts that overlap. At most two gateways lose their disks in them, so that a roster is left.

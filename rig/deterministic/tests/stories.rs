@@ -2,14 +2,12 @@
 //! and wrong folders.
 
 use nordlicht_core::Role;
-use nordlicht_deterministic::{
-    Act, Restore, Story, StoryAnswers, StoryTally, Wrong, answers_after, play_story,
-};
+use nordlicht_deterministic::{Act, Restore, Story, StoryTally, Wrong, answers_after, play_story};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
 /// Each of these once found a bug.
-const KEPT: &[u64] = &[55, 59, 86, 204, 220, 709, 785, 1392];
+const KEPT: &[u64] = &[55, 59, 86, 204, 220, 468, 709, 785, 1039, 1392, 2290, 2435];
 const SECOND: u64 = 1_000_000;
 
 fn play_all(stories: impl ParallelIterator<Item = (Story, u64)>) -> Vec<StoryTally> {
@@ -23,7 +21,7 @@ fn play_all(stories: impl ParallelIterator<Item = (Story, u64)>) -> Vec<StoryTal
 
 #[test]
 fn every_acked_reading_comes_back_under_a_fixed_set_of_seeds() {
-    let seeds = (0..12).into_par_iter().chain(KEPT.par_iter().copied());
+    let seeds = (0..12).into_par_iter().chain(2000..2006).chain(KEPT.par_iter().copied());
     let tallies = play_all(seeds.map(|seed| (Story::draw(seed), seed)));
     let sum = |field: fn(&StoryTally) -> u64| tallies.iter().map(field).sum::<u64>();
     let acts = [sum(|it| it.enrolments), sum(|it| it.restores), sum(|it| it.wrong_folders)];
@@ -52,10 +50,10 @@ fn a_restore_neither_hides_the_readings_of_a_returning_log_nor_changes_a_final_w
     play_all([0, 5, 6, 7].into_par_iter().map(|seed| (Story::draw(446), seed)));
 }
 
-/// Gateway 0's folder is the same in each world, and all else that knew of later readings is gone. So the answers are the
-/// same, though only the first world has lost nothing. `journal/unwitnessed-setback.md` has the proof.
+/// Gateway 0's folder is the same in each world, and all else that knew of later readings may be gone. So the time from
+/// that folder's end to the restore is a possible loss in each. `journal/unwitnessed-setback.md` has the proof.
 #[test]
-fn a_folder_that_went_back_without_a_witness_answers_like_a_sound_one_and_any_count_exposes_it() {
+fn the_time_after_a_lone_folders_end_is_named_with_or_without_a_witness() {
     let gateway = Role::Gateway.node(0);
     let restore = |rolls_back| Act::Restore(Restore { backup: 0, dies: None, rolls_back, is_long: true });
     let (works, saves_counts) = (Act::Run(4 * SECOND), Act::Run(15 * SECOND));
@@ -75,22 +73,17 @@ fn a_folder_that_went_back_without_a_witness_answers_like_a_sound_one_and_any_co
         worlds.map(|world| play((world, keeps_counts))).collect::<Vec<_>>()
     });
 
-    let before_outage = |answers: &StoryAnswers| {
-        let first_ms = answers.exported.iter().map(|(_, time_ms)| *time_ms).min().unwrap();
-        Vec::from_iter(answers.exported.iter().copied().filter(|(_, time_ms)| *time_ms < first_ms + 300_000))
-    };
-    for answers in [&blind[0], &witnessed[0]] {
-        assert_eq!((&answers.verdict, answers.named_losses), (&Ok(0), 0), "a sound disk needs no mark");
+    for worlds in [&blind, &witnessed] {
+        let lost = Vec::from_iter(worlds.iter().map(|it| it.verdict.as_ref().map(|lost| *lost > 0)));
+        assert_eq!(lost, [Ok(false), Ok(true), Ok(true)]);
     }
-    for answers in &blind[1..] {
+    for sound in [&blind[0], &witnessed[0]] {
+        let times = || sound.exported.iter().map(|(_, time_ms)| *time_ms);
+        let last_ms = times().filter(|it| Some(it - 300_000) < times().min()).max();
         assert!(
-            answers.verdict.as_ref().is_err_and(|it| it.starts_with("silent loss")),
+            sound.losses.iter().all(|it| it.possible && Some(it.from + 2000) > last_ms),
             "{:?}",
-            answers.verdict
+            sound.losses
         );
-        assert_eq!((before_outage(answers), answers.named_losses), (before_outage(&blind[0]), 0));
-    }
-    for answers in &witnessed[1..] {
-        assert!(answers.verdict.as_ref().is_ok_and(|lost| *lost > 0), "{:?}", answers.verdict);
     }
 }

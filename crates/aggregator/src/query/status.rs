@@ -323,6 +323,8 @@ impl View {
     }
 
     pub fn status(&self, copies: &Copies, api: String, regions: Vec<Region>) -> Status {
+        let roster_lost_until = copies.catalogue().and_then(|it| it.roster_lost_until());
+        let is_rebuilt = copies.catalogue().is_some_and(|it| it.is_just_rebuilt());
         Status {
             cannot_spare: self.cannot_spare(copies, &regions),
             api,
@@ -337,16 +339,16 @@ impl View {
             settings_stale: self.doubts_settings(),
             restored_to: self.map.settings.restored_to.map(|time| time.ms()),
             roster_recovery: copies.catalogue().filter(|it| it.awaits_roster()).map(|_| {
-                self.recovery_advice.clone().unwrap_or_else(|| "the gateways are handing it back".to_owned())
+                // The leader acts, and may not hear a node that the others do.
+                let advice = &self.recovery_advice;
+                let advice = self.leader().and_then(|it| advice.get(&it)).or(advice.values().next());
+                advice.cloned().flatten().unwrap_or_else(|| "the gateways are handing it back".to_owned())
             }),
-            roster_lost: self
-                .map
-                .settings
-                .restored_to
-                .zip(copies.catalogue())
-                .is_some_and(|(ends, it)| it.has_lost_roster(ends)),
-            roster_unsure: self.map.settings.restored_to.is_some()
-                && copies.catalogue().is_some_and(|it| it.may_have_lost_roster()),
+            roster_lost: roster_lost_until.is_some() && !is_rebuilt,
+            roster_unsure: roster_lost_until.is_some() && is_rebuilt
+                || self.map.settings.restored_to.is_some()
+                    && copies.catalogue().is_some_and(|it| it.may_have_lost_roster()),
+            roster_doubted_until: roster_lost_until.filter(|it| *it != Window::NEVER).map(Window::start_ms),
             foreign_rosters: Vec::from_iter(
                 self.map
                     .nodes

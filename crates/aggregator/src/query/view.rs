@@ -27,7 +27,7 @@ pub struct View {
     /// From this window on it may have missed an enrolment. [`Window::NEVER`] if it hasn't.
     pub(crate) roster_until: Window,
     /// What the operator has to do, if the catalogue awaits the roster.
-    pub(crate) recovery_advice: Option<String>,
+    pub(crate) recovery_advice: BTreeMap<NodeId, Option<String>>,
     pub(crate) layout: Arc<Layout>,
     /// Those that it owns or is joining.
     pub(crate) regions: BTreeMap<RegionId, Arc<RegionView>>,

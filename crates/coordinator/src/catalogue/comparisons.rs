@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use nordlicht_core::catalogue::{Change, Comparison};
 use nordlicht_state::Cluster;
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{RegionId, Window};
 
 /// The last word on each region. An aggregator repeats its word until the catalogue has followed it.
 #[derive(Default)]
@@ -40,7 +40,9 @@ impl Comparisons {
         let Some(uncompared) = catalogue.uncompared() else { return };
         let is_compared =
             |region| self.0.get(&region).is_some_and(|it| it.compared.as_ref() == Some(&uncompared));
+        // The catalogue forgets no restore while a log is untracked.
         if is_named
+            && catalogue.untracked_logs(&(Window(0)..Window::NEVER)).next().is_none()
             && !catalogue.awaits(&uncompared)
             && cluster.roster.feeders().iter().all(|it| is_compared(it.region))
         {

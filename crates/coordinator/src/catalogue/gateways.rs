@@ -283,6 +283,7 @@ impl Gateways {
                 // gateway had lost, what a backup says of it is out of date.
                 let has_gone_on = (cluster.catalogue.cut_until.plus(1)..=settled_before(at.window()))
                     .contains(&log_from)
+                    && (disk.is_none() || cluster.catalogue.is_unchecked(gateway))
                     && was_refilled(gateway, run);
                 let log_is_whole = has_gone_on || start.as_ref().is_none_or(|start| !start.is_short);
                 let log = CheckedLog { run, open_from, restart: start.map(|start| start.restart) };

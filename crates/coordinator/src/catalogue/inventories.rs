@@ -28,6 +28,10 @@ impl Inventories {
         self.told.insert(gateway, told);
     }
 
+    pub fn was_open_from(&self, gateway: u16) -> Option<Window> {
+        self.told.get(&gateway)?.was_open_from
+    }
+
     /// Completes the `changes` that check gateways.
     pub fn add_to(&mut self, now: Window, catalogue: &Catalogue, changes: &mut Vec<Change>) {
         let mut more = Vec::new();

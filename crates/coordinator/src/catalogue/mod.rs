@@ -33,6 +33,7 @@ use sealing::Sealing;
 use crate::proposals::ProposalGate;
 use crate::recovery::keepers::Keepers;
 use crate::recovery::memos::Memos;
+use crate::recovery::unwitnessed::LogEnds;
 use crate::recovery::{missing, setbacks};
 
 /// Of one gateway's unlisted files at a time.
@@ -78,6 +79,7 @@ pub struct History {
     inventories: Inventories,
     memos: Memos,
     keepers: Keepers,
+    log_ends: LogEnds,
     /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
@@ -102,6 +104,7 @@ impl History {
             inventories: Inventories::default(),
             memos: Memos::default(),
             keepers: Keepers::default(),
+            log_ends: LogEnds::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -181,6 +184,19 @@ impl History {
         }
     }
 
+    /// The first step of a recovery, once the aggregators have told their memos. The leader doesn't hear the `silent` nodes.
+    pub fn recall(
+        &self,
+        at: ClusterTime,
+        (state, cluster): (&State, &Cluster),
+        silent: &[NodeId],
+    ) -> Option<Command> {
+        self.keepers.have_answered(&self.memos, cluster, silent).then(|| {
+            let action = RecoveryAction::Recall(self.memos.last_known(state, &cluster.catalogue));
+            Command::Recover(RecoveryStep { basis: cluster.roster.version, at, action }.into())
+        })
+    }
+
     /// Call it at every tick of the leader. Returns what to propose. `past_readings` is later than `at` if that is
     /// tentative, and a gateway has later readings.
     pub fn lead(
@@ -200,11 +216,7 @@ impl History {
             self.retention.start_term();
         }
         if state.format >= Format::V6 {
-            self.keepers.ask(now, &self.memos, &cluster.map, out);
-        }
-        if state.awaits_folders() && self.keepers.have_answered(&cluster.map) {
-            let action = RecoveryAction::Recall(self.memos.last_known(state, &cluster.catalogue));
-            return Some(Command::Recover(RecoveryStep { basis: cluster.roster.version, at, action }.into()));
+            self.keepers.ask(now, &self.memos, (state, &cluster.map), out);
         }
         // Before the check of the gateway that has told of them, since orders wait for that.
         if let Some(command) = self.memos.undone_revocations(at, state, cluster) {
@@ -217,12 +229,19 @@ impl History {
         self.inventories.add_to(at.window(), catalogue, &mut changes);
         self.memos.note_replaced(state, catalogue, &mut changes);
         setbacks::plan(&self.memos, &self.gateways, (state, cluster), &mut changes);
+        self.log_ends.note(&self.memos, |it| self.inventories.was_open_from(it), (state, cluster), &changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         tenures::end_parted(cluster, &states, &mut changes);
         tenures::plan(past_readings, cluster, &states, &mut changes);
         // Files may have feeders and seats that the backup's roster lacks.
         if state.recovery().is_none() {
-            self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
+            changes.extend(self.memos.undone_enrolments(state, cluster));
+            self.memos.update(
+                at,
+                (state, cluster),
+                &self.log_ends,
+                self.thresholds.limits.archive_after.is_some(),
+            );
             sealing::adopt_unlisted(catalogue, &states, &mut changes);
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
             if self.sealing.is_hurried(at, catalogue) {
@@ -230,6 +249,7 @@ impl History {
             }
             missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
             self.comparisons.plan(cluster, &mut changes);
+            self.log_ends.plan(cluster, &mut changes);
             let of_sealing = changes.len();
             self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
             self.mending.plan((now, at), catalogue, &states, &mut changes);

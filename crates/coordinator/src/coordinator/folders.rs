@@ -69,6 +69,11 @@ impl Claims {
         (claim.has_map, claim.last) = (claim.has_map || beat.map_version > 0, now);
     }
 
+    /// Whether any node states no folder. None if none has been heard.
+    pub fn has_older_release(&self) -> Option<bool> {
+        self.running.values().map(|claim| claim.folder.is_none()).max()
+    }
+
     pub fn on_report(&mut self, node: NodeId, report: &Report) {
         if let Some(claim) = self.running.get_mut(&node) {
             (claim.history, claim.disk_failed) = (report.aggregator.clone(), report.disk_failed);
@@ -89,6 +94,11 @@ impl<B: Background> Coordinator<B> {
     /// After a restore, the aggregators' memos say first which folder is a gateway's own.
     pub(super) fn is_folder_unknown(&self, node: NodeId) -> bool {
         node.role == Role::Gateway && self.state.awaits_folders()
+    }
+
+    /// Whether any gateway runs, on whichever folder.
+    pub(super) fn hears_a_gateway(&self, now: Mono, cluster: &Cluster) -> bool {
+        self.running(now, cluster).any(|(node, _)| node.role == Role::Gateway)
     }
 
     /// False if the node's last boot is known not to run on its committed folder. The node then counts as down.

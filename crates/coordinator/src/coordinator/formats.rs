@@ -14,9 +14,16 @@ impl<B: Background> Coordinator<B> {
         self.state.format
     }
 
-    /// The format of a founding or a restore. Only the coordinators that take part count, since the others may be gone.
+    /// The format of a founding. Only the coordinators that take part count, since the others may be gone.
     pub(super) fn first_format(&self, now: Mono) -> Format {
         self.peers.least_format(now).filter(|_| self.hears_majority(now)).unwrap_or(Format::SHARED)
+    }
+
+    /// The format of a restore. A backup from the middle of an upgrade keeps its format if a node of the older release
+    /// runs, since the newer would shut that node out. None until any node that stores data is heard.
+    pub(super) fn format_of_restore(&self, now: Mono) -> Option<Format> {
+        let keeps_format = self.state.format == Format::SHARED && self.claims.has_older_release()?;
+        Some(if keeps_format { Format::SHARED } else { self.first_format(now) })
     }
 
     /// A running cluster waits for all nodes. A node that is away may come back with its old release, and be needed.

@@ -292,7 +292,7 @@ impl<B: Background> Coordinator<B> {
             Message::Admin(message) => {
                 let parting_relays =
                     self.cluster().map_or_else(Vec::new, |it| self.partings.running(now, &it.map));
-                let (is_current, recovery) = (self.is_current(now), self.recovery_progress());
+                let (is_current, recovery) = (self.is_current(now), self.recovery_progress(now));
                 // An order that was decided before this one must not pass for a later one.
                 let latest = self.timekeeper.bounds(now).map(|time| time.latest);
                 let context = latest.filter(|_| self.floor.is_some()).map(|time| Context {
@@ -416,7 +416,9 @@ impl<B: Background> Coordinator<B> {
 
     fn keep_time(&mut self, now: Mono, voters: &Voters) {
         let serving = self.state.cluster.as_ref().filter(|_| self.leader.is_some());
-        if serving.is_some_and(|cluster| cluster.stocked.is_empty()) {
+        if serving.is_some_and(|cluster| {
+            cluster.stocked.is_empty() && self.timekeeper.are_logs_empty(now, &cluster.map)
+        }) {
             self.timekeeper.expect_no_device_clocks(now);
         }
         self.timekeeper.tick(now, voters, serving);
@@ -476,12 +478,17 @@ impl<B: Background> Coordinator<B> {
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
     fn join(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
         let first_format = self.first_format(now);
+        let format = match self.start.restore.is_some() && !caught_up {
+            true => self.format_of_restore(now),
+            false => Some(Format::SHARED),
+        };
+        let Some(format) = format else { return };
         let command = match &self.founding {
             _ if !caught_up => Command::Boot {
                 coordinator: self.me.index,
                 boot: self.boot,
                 at,
-                format: if self.start.restore.is_some() { first_format } else { Format::SHARED },
+                format,
                 restored_to: None,
                 beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },

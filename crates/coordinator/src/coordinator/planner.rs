@@ -18,6 +18,11 @@ pub enum Input {
     Report(NodeId, Box<Report>),
     Sealed(NodeId, Box<SealedMessage>),
     Lead(Round),
+    /// A gateway waits for its first map after a restore. The leader doesn't hear the `silent` nodes.
+    Recall {
+        at: ClusterTime,
+        silent: Vec<NodeId>,
+    },
 }
 
 /// What the leader knows from heartbeats.
@@ -80,6 +85,9 @@ impl Planner {
                 }
             }
             Input::Sealed(from, message) => self.history.on_message(from, *message, cluster, out),
+            Input::Recall { at, silent } => {
+                proposals.extend(self.history.recall(at, (&self.state, cluster), &silent))
+            }
             Input::Lead(Round { time, past_readings, term, mut agreed, unheard }) => {
                 // Opinions lag behind the map.
                 agreed.changes.retain(|(node, running)| {

@@ -9,7 +9,7 @@ use nordlicht_core::message::admin::{
 };
 use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_state::{Command, Format, Signed, State, judge_drain, judge_removal};
+use nordlicht_state::{Cluster, Command, Format, Signed, State, judge_drain, judge_removal};
 use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
@@ -98,6 +98,20 @@ impl Waiting {
 /// Why the order is void, unless the log must remember that first.
 fn unlogged_refusal(state: &State, order: &Order, who: &str, precondition: &Precondition) -> Option<Refusal> {
     state.voids(order, who, precondition).filter(|refusal| !State::remembers(refusal, precondition))
+}
+
+/// Whether a restore may have undone enrolments, and the operator has not resumed since that was known.
+fn awaits_repeats(state: &State, cluster: &Cluster) -> bool {
+    let is_restoring = cluster.map.settings.restored_to.is_some();
+    let Some(recovered) = state.additions.recovered else {
+        // No roster is recovered before format 6.
+        return is_restoring && state.recovery().is_none() && !cluster.catalogue.is_just_rebuilt();
+    };
+    let is_last_resume_earlier = || {
+        let last = state.audit.iter().rfind(|it| it.order == Order::EmergencyStop { stop: false });
+        last.is_some_and(|it| it.version < recovered)
+    };
+    cluster.catalogue.has_lost_roster() && (is_restoring || is_last_resume_earlier())
 }
 
 enum Step {
@@ -236,8 +250,6 @@ impl Requests {
         let is_redating = state.history.tentative_since.is_some() && !context.is_tentative;
         let (is_restoring, awaits_memos) =
             (cluster.map.settings.restored_to.is_some(), cluster.catalogue.awaits_memos());
-        let has_lost_roster =
-            cluster.map.settings.restored_to.is_some_and(|it| cluster.catalogue.has_lost_roster(it));
         match request {
             Request::Audit { .. }
                 if !context.is_current
@@ -273,10 +285,10 @@ impl Requests {
                  give the order with --dir"
                     .into(),
             )),
-            Request::Order(Order::Enrol { .. }) if !precondition.force && has_lost_roster => {
+            Request::Order(Order::Enrol { .. }) if !precondition.force && awaits_repeats(state, cluster) => {
                 Err(Refusal::NeedsForce(
-                    "no disk had the last roster, so enrolments since the backup are undone, and new devices could get their \
-                     stored readings; repeat those first, in their order"
+                    "a restore has not brought the last roster back, so enrolments since the backup may be undone, and new \
+                     devices could get their stored readings; repeat those first, in their order"
                         .into(),
                 ))
             }

@@ -2,18 +2,31 @@
 
 use nordlicht_core::message::recovery::RecoveryMessage;
 use nordlicht_core::roster::{Roll, Summary};
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role};
 use nordlicht_state::{Cluster, Command, RecoveryAction, RecoveryStep};
 
 use super::Coordinator;
 use super::background::{Background, Job};
+use super::planner::Input;
 use crate::recovery::roster::{ASK_AGAIN_AFTER, Progress};
 
 impl<B: Background> Coordinator<B> {
     /// None unless a recovery is under way.
-    pub(super) fn recovery_progress(&self) -> Option<Progress> {
-        let progress = self.offers.progress(self.state.recovery()?, self.cluster()?);
-        Some(if self.state.awaits_folders() { Progress::Listening } else { progress })
+    pub(super) fn recovery_progress(&self, now: Mono) -> Option<Progress> {
+        let (recovery, cluster) = (self.state.recovery()?, self.cluster()?);
+        let silent = self.silent_nodes(now, cluster);
+        Some(match self.state.awaits_folders() && self.hears_a_gateway(now, cluster) {
+            true => Progress::awaiting_memos(&silent),
+            false => self.offers.progress(recovery, cluster, &silent),
+        })
+    }
+
+    /// Those that are down, or that only the other coordinators hear.
+    fn silent_nodes(&self, now: Mono, cluster: &Cluster) -> Vec<NodeId> {
+        let is_silent = |(node, info): &(&NodeId, &NodeInfo)| {
+            self.liveness.is_heard(now, **node).map_or(info.state == NodeState::Down, |is_heard| !is_heard)
+        };
+        cluster.map.nodes.iter().filter(is_silent).map(|(node, _)| *node).collect()
     }
 
     pub(super) fn on_recovery_message(
@@ -45,11 +58,12 @@ impl<B: Background> Coordinator<B> {
             }
             (_, RecoveryMessage::Rolls(rolls)) => {
                 if let (Some(Progress::Fetching(source, offer)), Some(at)) =
-                    (self.recovery_progress(), self.time(now))
+                    (self.recovery_progress(now), self.time(now))
                     && (source, offer.print) == (from, rolls.print)
                     && self.leader == Some(self.me.index)
-                    && let Some(finding) = self.cluster().map(|it| self.offers.finding_if_replaced(it))
+                    && let Some((recovery, cluster)) = self.state.recovery().zip(self.cluster())
                 {
+                    let finding = self.offers.finding(recovery, cluster, Some(&offer));
                     let first = rolls.first as u64;
                     let action = RecoveryAction::Stage { from, offer, rolls, finding };
                     self.insist(
@@ -67,7 +81,7 @@ impl<B: Background> Coordinator<B> {
     /// Call it at each tick.
     pub(super) fn recover_roster(&mut self, now: Mono, at: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
         self.offers.follow(cluster.roster.version);
-        let Some(progress) = self.recovery_progress() else { return };
+        let Some(progress) = self.recovery_progress(now) else { return };
         if now >= self.offers.next_notice {
             self.offers.next_notice = now + ASK_AGAIN_AFTER;
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
@@ -77,6 +91,13 @@ impl<B: Background> Coordinator<B> {
         let basis = cluster.roster.version;
         match progress {
             _ if self.leader != Some(self.me.index) => {}
+            // Until a gateway needs the answer, further aggregators may start.
+            _ if self.state.awaits_folders() => {
+                if self.hears_a_gateway(now, cluster) && self.offers.recall.take(now, basis) {
+                    let silent = self.silent_nodes(now, cluster);
+                    self.run(now, Job::Plan(Input::Recall { at, silent }), out);
+                }
+            }
             Progress::Keeping(finding) => {
                 let step = RecoveryStep { basis, at, action: RecoveryAction::Keep(finding) };
                 self.insist(now, basis, Command::Recover(step.into()), out);

@@ -1,13 +1,15 @@
 //! Has the aggregators keep the leader's [memos](super::memos) too, and hand them back.
 //!
-//! Gateways that have gone back together have only old memos. An aggregator's then show what is missing.
+//! Gateways that have gone back together have only old memos. An aggregator's then show what is missing. So after a restore
+//! no gateway works until the aggregators have been heard, whenever those start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::sealed::MemoId;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role};
+use nordlicht_state::{Cluster, State};
 
 use super::memos::Memos;
 
@@ -34,28 +36,36 @@ impl Keepers {
         self.answers.insert(aggregator, saved);
     }
 
-    /// For the leader.
-    pub fn ask(&mut self, now: Mono, memos: &Memos, map: &ClusterMap, out: &mut Outbox) {
-        self.answers.retain(|aggregator, _| running(map).any(|it| it == *aggregator));
+    /// For the leader. It hears an aggregator's memos before it replaces one of them.
+    pub fn ask(&mut self, now: Mono, memos: &Memos, (state, map): (&State, &ClusterMap), out: &mut Outbox) {
+        self.answers.retain(|aggregator, _| running(map).any(|it| it.index == *aggregator));
         if now < self.next_round {
             return;
         }
-        for aggregator in running(map) {
-            let answer = self.answers.get(&aggregator);
-            let due = memos.due(answer.copied().flatten());
+        // One whose disk is newer than the backup counts as down until the operator has chosen that disk.
+        let is_asked = |info: &NodeInfo| info.state != NodeState::Down || state.awaits_folders();
+        for (aggregator, _) in map.with_role(Role::Aggregator).filter(|(_, info)| is_asked(info)) {
+            let answer = self.answers.get(&aggregator.index);
+            let due = answer.and_then(|saved| memos.due(*saved));
             if answer.is_none() || due.is_some() {
                 self.next_round = now + ASK_AGAIN_AFTER;
-                out.send(Role::Aggregator.node(aggregator), Message::History(HistoryMessage::KeepMemo(due)));
+                out.send(aggregator, Message::History(HistoryMessage::KeepMemo(due)));
             }
         }
     }
 
-    /// Whether all have that can.
-    pub fn have_answered(&self, map: &ClusterMap) -> bool {
-        running(map).all(|it| self.answers.contains_key(&it) || self.failed.contains(&it))
+    /// Whether all have answered that can. The `silent` ones can be spared only if another has kept its memos.
+    pub fn have_answered(&self, memos: &Memos, cluster: &Cluster, silent: &[NodeId]) -> bool {
+        let all = || cluster.map.with_role(Role::Aggregator).map(|(node, _)| node);
+        // A rebuild begins with empty disks.
+        let can_spare = all().any(|it| memos.has_any_from(it)) || cluster.catalogue.is_just_rebuilt();
+        all().all(|it| match silent.contains(&it) {
+            true => can_spare,
+            false => self.answers.contains_key(&it.index) || self.failed.contains(&it.index),
+        })
     }
 }
 
-fn running(map: &ClusterMap) -> impl Iterator<Item = u16> {
-    map.with_role(Role::Aggregator).filter(|(_, it)| it.state != NodeState::Down).map(|(node, _)| node.index)
+fn running(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+    map.with_role(Role::Aggregator).filter(|(_, it)| it.state != NodeState::Down).map(|(node, _)| node)
 }

@@ -20,6 +20,8 @@ use nordlicht_state::{Cluster, Command, Format, LastKnown, State};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
+use super::unwitnessed::LogEnds;
+
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
 /// Sealing is this far behind at most, unless it is held up.
@@ -58,6 +60,12 @@ struct Contents {
     awaits_comparison: bool,
     #[serde(default)]
     last: LastKnown,
+    /// The gateways without feeders, and how far their logs have come.
+    #[serde(default)]
+    idle: BTreeMap<u16, LogMark>,
+    /// As the last restore has found them, while a log is lost or unheard since.
+    #[serde(default)]
+    log_ends: LogEnds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +101,8 @@ pub struct Memos {
     told: BTreeMap<NodeId, Vec<(Heading, Contents)>>,
     /// Those of all of them.
     revoked_tokens: BTreeSet<u64>,
+    /// The version of the memo that the recovered roster has last been found to agree with.
+    roster_agrees_with: Option<u64>,
 }
 
 impl Memos {
@@ -102,13 +112,23 @@ impl Memos {
         self.revoked_tokens.extend(self.told[&node].iter().flat_map(|(_, it)| &it.revoked_tokens));
     }
 
+    pub fn has_any_from(&self, node: NodeId) -> bool {
+        self.told.get(&node).is_some_and(|memos| !memos.is_empty())
+    }
+
     /// What a node is to save, if it `has` another.
     pub fn due(&self, has: Option<MemoId>) -> Option<Memo> {
         self.own.as_ref().map(|(memo, ..)| memo).filter(|memo| Some(memo.id) != has).cloned()
     }
 
     /// Brings the leader's memo up to date. Only a leader that `may_archive` looks for archived files.
-    pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
+    pub fn update(
+        &mut self,
+        at: ClusterTime,
+        (state, cluster): (&State, &Cluster),
+        log_ends: &LogEnds,
+        may_archive: bool,
+    ) {
         let Cluster { map, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
         let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
@@ -132,13 +152,23 @@ impl Memos {
             catalogue.disks.iter().filter(|(it, disk)| catalogue.is_unchecked(**it) || disk.log_saved == 0);
         let folders =
             map.with_role(Role::Gateway).filter_map(|(it, _)| Some((it.index, state.folders().of(it)?)));
+        let busy = BTreeSet::from_iter(map.placements.iter().flat_map(|it| [it.owner, it.copy]));
+        let idle =
+            catalogue.disks.iter().filter(|(it, _)| !busy.contains(it) && !catalogue.is_unchecked(**it));
+        let awaits_comparison = catalogue.awaits_comparison(&(Window(0)..Window::NEVER));
         let contents = Contents {
+            idle: idle.map(|(gateway, disk)| (*gateway, disk.log_mark())).collect(),
+            log_ends: if awaits_comparison || catalogue.awaits_memos() {
+                log_ends.clone()
+            } else {
+                LogEnds::default()
+            },
             last: LastKnown {
                 folders_version: state.folders().version,
                 folders: folders.collect(),
                 roster_changes: cluster.roster.changes(),
             },
-            awaits_comparison: catalogue.awaits_comparison(&(Window(0)..Window::NEVER)),
+            awaits_comparison,
             unproven_logs: unproven.map(|(gateway, _)| *gateway).collect(),
             refilled,
             logs,
@@ -232,6 +262,45 @@ impl Memos {
         newest.map(|(memo, _)| memo.last.clone()).unwrap_or_default()
     }
 
+    /// The doubt of an undone time whose newest memo knows of enrolments that the recovery has not brought back.
+    pub fn undone_enrolments(&mut self, state: &State, cluster: &Cluster) -> Option<Change> {
+        let Cluster { catalogue, roster, map, .. } = cluster;
+        let (version, (memo, undone)) = self.of_undone_times(state, catalogue).pop_last()?;
+        if self.roster_agrees_with == Some(version) {
+            return None;
+        }
+        let miscount = Miscount::of_every_feeder(undone.clone(), map.settings.regions.len());
+        let doubt = catalogue.lacking_undone(Undone { times: Vec::new(), miscounts: vec![miscount] })?;
+        let is_short = memo.last.roster_changes > roster.changes_before(undone.end);
+        self.roster_agrees_with = (!is_short).then_some(version);
+        is_short.then_some(Change::Undone(doubt))
+    }
+
+    /// How far the gateway's log had come, if it had no feeders by the last memo that another node has of the time
+    /// before the restore.
+    pub fn last_of_idle(&self, gateway: u16, state: &State, catalogue: &Catalogue) -> Option<LogMark> {
+        let undone = catalogue.undone().last()?;
+        let others = self.told.iter().filter(|(node, _)| **node != Role::Gateway.node(gateway));
+        let earlier =
+            others.flat_map(|(_, memos)| memos).filter(|(it, _)| it.precedes_restore(undone, state));
+        earlier.max_by_key(|(it, _)| it.id.version)?.1.idle.get(&gateway).copied()
+    }
+
+    /// What earlier leaders have found since the restore, and what the undone time had yet to settle of a restore of its own.
+    pub fn log_ends<'a>(
+        &'a self,
+        state: &'a State,
+        catalogue: &'a Catalogue,
+    ) -> impl Iterator<Item = &'a LogEnds> {
+        let is_later = |it: &Heading| {
+            catalogue.undone().last().is_some_and(|undone| !it.precedes_restore(undone, state))
+        };
+        let later =
+            self.told.values().flatten().filter(move |(heading, _)| is_later(heading)).map(|(_, memo)| memo);
+        let undone = self.of_undone_times(state, catalogue).pop_last().map(|(_, (memo, _))| memo);
+        later.chain(undone).map(|memo| &memo.log_ends)
+    }
+
     /// Whether the last memo of any undone history says that a restore still awaited its comparison.
     pub fn was_uncompared(&self, state: &State, catalogue: &Catalogue) -> bool {
         self.of_undone_times(state, catalogue).values().any(|(memo, _)| memo.awaits_comparison)
@@ -259,17 +328,9 @@ impl Memos {
     pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
         let catalogue = &cluster.catalogue;
         let mut memos = self.of_undone_times(state, catalogue);
-        let newest = memos.keys().chain(&catalogue.recalled.memos).max().copied();
         memos.retain(|version, _| !catalogue.recalled.memos.contains(version));
         let changes = memos.into_iter().flat_map(|(version, (contents, undone))| {
-            let mut recalled = contents.compare(version, undone.clone(), state, cluster);
-            // It has come too late for the recovery of the roster.
-            let is_late = Some(version) == newest && state.recovery().is_none();
-            if is_late && contents.last.roster_changes > cluster.roster.changes() {
-                recalled.miscount =
-                    Miscount::of_every_feeder(undone.clone(), cluster.map.settings.regions.len());
-            }
-            let recalled = Change::Recalled(recalled);
+            let recalled = Change::Recalled(contents.compare(version, undone.clone(), state, cluster));
             // The time that is undone now has that of any restore in it.
             let earlier = Undone { times: Vec::new(), miscounts: contents.miscounts.clone() };
             catalogue.lacking_undone(earlier).map(Change::Undone).into_iter().chain([recalled])

@@ -7,6 +7,7 @@
 //! | Begin a new history, stop the fleet, and find the nodes | `coordinator/histories.rs` |
 //! | Get the newest roster back | [`roster`] |
 //! | Name the readings that are gone, by the memos | [`missing`], [`setbacks`] |
+//! | Name the time for which nothing vouches | [`unwitnessed`] |
 //! | With no log at all, found the cluster from its archive | [`rebuild`] |
 //!
 //! What these steps write to the log is applied by `restore.rs` and `recovery.rs` of [`nordlicht_state`].
@@ -18,3 +19,4 @@ pub mod rebuild;
 pub(crate) mod roster;
 pub(crate) mod setbacks;
 pub(crate) mod shown;
+pub(crate) mod unwitnessed;

@@ -86,6 +86,10 @@ pub fn run(dir: &Path, founded_ms: Option<u64>, written_ms: Option<u64>) -> Resu
         "Start all nodes. The cluster starts with the emergency stop on. Then back up its raft.log: older backups don't fit it."
     );
 
+    println!(
+        "The archive's roster may lack the last enrolments and revocations. Check that those hold before you resume."
+    );
+
     // That can take days, and the fleet has no control until the cluster runs.
     let bytes: u64 = held.iter().map(|file| file.seal.bytes).sum();
     println!(

@@ -10,9 +10,11 @@ use nordlicht_core::catalogue::{Finding, SPAN_WINDOWS};
 use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::message::recovery::{ArchiveAnswer, Holding};
 use nordlicht_core::roster::Summary;
-use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
+use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
 use nordlicht_state::{Cluster, Recovery};
 use nordlicht_wire::Window;
+
+use crate::proposals::ProposalGate;
 
 /// A question for tables is repeated after this, and one about the archive too.
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -29,6 +31,7 @@ pub struct Offers {
     /// The leader's open question: whom it has asked, from which feeder on, and when.
     pub asked: Option<(NodeId, usize, Mono)>,
     pub next_notice: Mono,
+    pub recall: ProposalGate,
 }
 
 /// How far a recovery is.
@@ -46,6 +49,21 @@ pub enum Progress {
 }
 
 impl Progress {
+    /// While the aggregators have yet to say which folders are the gateways' own.
+    pub fn awaiting_memos(silent: &[NodeId]) -> Self {
+        match Vec::from_iter(silent.iter().copied().filter(|it| it.role == Role::Aggregator)) {
+            absent if absent.is_empty() => Self::Listening,
+            absent => Self::awaiting(&absent),
+        }
+    }
+
+    fn awaiting(nodes: &[NodeId]) -> Self {
+        let names = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
+        Self::Awaits(format!(
+            "{names}; start them, adding any that the backup lacks, or remove those that are gone"
+        ))
+    }
+
     /// What the operator has to do, if anything.
     pub fn advice(&self) -> Option<String> {
         match self {
@@ -87,13 +105,14 @@ impl Offers {
         }
     }
 
-    pub fn progress(&self, recovery: &Recovery, cluster: &Cluster) -> Progress {
+    /// This coordinator doesn't hear the `silent` nodes.
+    pub fn progress(&self, recovery: &Recovery, cluster: &Cluster, silent: &[NodeId]) -> Progress {
         if self.version != cluster.roster.version {
             return Progress::Listening;
         }
-        self.wait_for_gateways(cluster)
-            .or_else(|| self.wait_for_archive(cluster))
-            .unwrap_or_else(|| self.choose(recovery, cluster))
+        self.wait_for_gateways(recovery, cluster, silent)
+            .or_else(|| self.wait_for_archive(cluster, silent))
+            .unwrap_or_else(|| self.choose(recovery, cluster, silent))
     }
 
     /// The rosters of the gateways in the map.
@@ -109,7 +128,12 @@ impl Offers {
         cluster.catalogue.lacks_a_pair(&(Window(0)..Window::NEVER)) || self.of_gateways(cluster).count() < 2
     }
 
-    fn wait_for_gateways(&self, cluster: &Cluster) -> Option<Progress> {
+    fn wait_for_gateways(
+        &self,
+        recovery: &Recovery,
+        cluster: &Cluster,
+        silent: &[NodeId],
+    ) -> Option<Progress> {
         let Cluster { map, catalogue, .. } = cluster;
         // The check of a disk follows the reading of its memos, which name the gateways that were added after the backup.
         let is_heard = |node: &NodeId| {
@@ -122,24 +146,21 @@ impl Offers {
             known.chain(added.filter(|it| !map.nodes.contains_key(it))).filter(|it| !is_heard(it)),
         );
         let is_coming = |node: &NodeId| {
-            map.nodes.get(node).is_some_and(|it| it.state != NodeState::Down)
+            map.nodes.contains_key(node)
+                && !silent.contains(node)
                 && !catalogue.disks.get(&node.index).is_some_and(|it| it.stamp.unreadable)
         };
         if unheard.iter().any(is_coming) {
             return Some(Progress::Listening);
         }
-        // Beside a lost disk, the one that is away may have the last copy of the roster.
+        // The one that is away may have the last copy of the roster: beside a lost disk, or if the memos know of a later one.
         let offered = self.of_gateways(cluster).count();
-        let can_spare_one = offered > usize::from(catalogue.lacks_a_pair(&(Window(0)..Window::NEVER)));
-        (unheard.len() > usize::from(can_spare_one)).then(|| {
-            let names = Vec::from_iter(unheard.iter().map(NodeId::to_string)).join(", ");
-            Progress::Awaits(format!(
-                "{names}; start them, adding any that the backup lacks, or remove those that are gone"
-            ))
-        })
+        let can_spare_one = offered > usize::from(catalogue.lacks_a_pair(&(Window(0)..Window::NEVER)))
+            && self.of_gateways(cluster).any(|(_, offer)| Some(offer.changes) >= recovery.last_changes());
+        (unheard.len() > usize::from(can_spare_one)).then(|| Progress::awaiting(&unheard))
     }
 
-    fn wait_for_archive(&self, cluster: &Cluster) -> Option<Progress> {
+    fn wait_for_archive(&self, cluster: &Cluster, silent: &[NodeId]) -> Option<Progress> {
         // A rebuilt cluster has just got its roster from there.
         let is_rebuilt = cluster.catalogue.is_just_rebuilt();
         if !self.has_archive
@@ -148,8 +169,7 @@ impl Offers {
         {
             return None;
         }
-        let mut running =
-            cluster.map.with_role(Role::Aggregator).filter(|(_, it)| it.state != NodeState::Down);
+        let mut running = cluster.map.with_role(Role::Aggregator).filter(|(node, _)| !silent.contains(node));
         if running.any(|(node, _)| !self.archive.contains_key(&node)) {
             return Some(Progress::Listening);
         }
@@ -166,25 +186,24 @@ impl Offers {
         bare.len() > 1 || bare.len() == 1 && unshown.any(|gateway| !bare.contains(&gateway))
     }
 
-    /// What the recovery finds if an offer replaces the backup's roster.
-    pub fn finding_if_replaced(&self, cluster: &Cluster) -> Finding {
-        if self.may_have_readings_without_roster(cluster) { Finding::NoRoster } else { Finding::Whole }
-    }
-
-    /// What it finds if the backup's roster stays. Gateways whose logs end with the backup may have been put back from
-    /// snapshots of that time.
-    fn finding_if_kept(&self, cluster: &Cluster) -> Finding {
-        if self.may_have_readings_without_roster(cluster) {
+    /// What the recovery finds if this `offer` replaces the backup's roster, or if that stays.
+    pub fn finding(&self, recovery: &Recovery, cluster: &Cluster, offer: Option<&Summary>) -> Finding {
+        let catalogue = &cluster.catalogue;
+        // A forced resume has come before this finding, so it can't stand for the operator's check of the enrolments.
+        let is_unchecked = cluster.map.settings.restored_to.is_none()
+            && catalogue.lacks_a_pair(&(Window(0)..Window::NEVER))
+            && recovery.last_changes() != Some(offer.map_or(cluster.roster.changes(), |it| it.changes));
+        if is_unchecked || self.may_have_readings_without_roster(cluster) {
             return Finding::NoRoster;
         }
-        let catalogue = &cluster.catalogue;
+        // Gateways whose logs end with the backup may have been put back from snapshots of that time.
         let later = catalogue.undone().last().map(|undone| undone.start.plus(SPAN_WINDOWS));
         let has_outlived = self.gateways.values().any(|it| Some(it.readings_until.window()) > later);
-        if has_outlived { Finding::Whole } else { Finding::MayHaveGoneBack }
+        if has_outlived || offer.is_some() { Finding::Whole } else { Finding::MayHaveGoneBack }
     }
 
     /// Takes the offer of the highest version that may extend the backup's roster.
-    fn choose(&self, recovery: &Recovery, cluster: &Cluster) -> Progress {
+    fn choose(&self, recovery: &Recovery, cluster: &Cluster, silent: &[NodeId]) -> Progress {
         let archived = self.archive.iter().filter_map(|(node, answer)| match answer {
             ArchiveAnswer::Has(summary) => Some((*node, *summary)),
             _ => None,
@@ -201,7 +220,7 @@ impl Offers {
             return Progress::Keeping(if all.is_empty() {
                 Finding::NoRoster
             } else {
-                self.finding_if_kept(cluster)
+                self.finding(recovery, cluster, None)
             });
         };
         let witnesses = Vec::from_iter(all.iter().filter(|(_, it)| it.print == newest.print).map(|it| it.0));
@@ -213,10 +232,9 @@ impl Offers {
             return Progress::OneWitness(gateway);
         }
         if size(newest) == own {
-            return Progress::Keeping(self.finding_if_kept(cluster));
+            return Progress::Keeping(self.finding(recovery, cluster, None));
         }
-        let is_down =
-            |node: &NodeId| cluster.map.nodes.get(node).is_none_or(|it| it.state == NodeState::Down);
+        let is_down = |node: &NodeId| !cluster.map.nodes.contains_key(node) || silent.contains(node);
         let sources = witnesses.into_iter().filter(|it| !recovery.unfit.contains(&(*it, newest.print)));
         let source = sources
             .min_by_key(|it| (is_down(it), it.role != Role::Gateway, *it))

@@ -309,3 +309,14 @@ fn a_restore_undoes_no_commit_of_a_gateways_folder_that_an_aggregator_has_a_memo
     assert_eq!(all.map(|node| fate(&mut world, node)), [Ok(()), Ok(())]);
     assert!(world.state.recovery().is_none() && catalogue(&world).losses.is_empty());
 }
+
+#[test]
+fn gateways_work_after_a_restore_while_the_aggregator_waits_for_its_newer_disk_to_be_chosen() {
+    let (mut world, aggregator) = (running(2), Role::Aggregator.node(0));
+    let backup = Backup::of(&mut world);
+    restart_empty(&mut world, aggregator, 7);
+    choose(&mut world, aggregator);
+    restart_empty(&mut world, aggregator, 7);
+    backup.restore(&mut world, &[]);
+    assert!(fate(&mut world, aggregator).is_err() && world.state.recovery().is_none());
+}

@@ -273,11 +273,12 @@ fn an_aggregators_memo_shows_that_an_unsaved_enrolment_is_undone_however_late_it
         let mut world = world(3, Limits::default());
         let backup = unsaved_after_backup(&mut world);
         backup.restore(&mut world, late.as_slice());
-        assert!(world.state.recovery().is_none() && world.roster().seat(1).is_some());
-        assert_eq!(catalogue(&world).doubts_roster(&backup.after()), late.is_none());
+        assert!(catalogue(&world).doubts_roster(&backup.after()));
+        assert_eq!(world.state.awaits_folders(), late.is_some());
         late.into_iter().for_each(|node| world.boot(node));
         world.run(5000);
-        assert!(catalogue(&world).has_lost_roster(world.map().settings.restored_to.unwrap()));
+        assert!(world.state.recovery().is_none() && world.roster().seat(1).is_some());
+        assert!(catalogue(&world).has_lost_roster());
         assert!(matches!(reply_to_enrolment(&mut world, false), Err(Refusal::NeedsForce(_))));
     }
 }
@@ -298,4 +299,80 @@ fn without_two_gateways_disks_the_roster_is_unsure_until_the_resume() {
         reply_to(&mut world, RESUME, false).unwrap();
         assert!(!is_unsure(&world));
     }
+}
+
+/// The aggregator first answers with an outdated memo. The newest is on a gateway, or turns up after the resume.
+#[test]
+fn a_memo_counts_whichever_node_brings_it_and_whenever() {
+    for is_on_gateway in [true, false] {
+        let mut world = world(3, Limits::default());
+        let outdated = world.aggregators_memos.clone();
+        let backup = unsaved_after_backup(&mut world);
+        let newest = std::mem::replace(&mut world.aggregators_memos, outdated);
+        if is_on_gateway {
+            world.disks.get_mut(&0).unwrap().memos = newest.clone();
+        }
+        backup.restore(&mut world, &[]);
+        assert_eq!(catalogue(&world).has_lost_roster(), is_on_gateway);
+        reply_to(&mut world, RESUME, false).unwrap();
+        let rows = (0..9).map(|it| Row::Enrol { device: 900_100 + it, feeder: 3, region: None });
+        enrol(&mut world, &Vec::from_iter(rows)).unwrap();
+
+        world.kill(Role::Aggregator.node(0));
+        world.run(5000);
+        world.aggregators_memos = newest;
+        world.boot(Role::Aggregator.node(0));
+        world.run(5000);
+        assert!(catalogue(&world).roster_lost_until().is_some(), "{is_on_gateway}");
+    }
+}
+
+#[test]
+fn a_gateway_is_awaited_while_the_memos_know_of_a_later_roster() {
+    for is_disk_lost in [true, false] {
+        let mut world = world(4, Limits::default());
+        let old = world.disks[&0].roster.clone();
+        let (backup, roster) = changed_after_backup(&mut world);
+        (0..3).for_each(|index| world.disks.get_mut(&index).unwrap().roster = old.clone());
+        if is_disk_lost {
+            world.disks.remove(&2);
+        }
+        backup.restore(&mut world, &[gateway(3)]);
+        let Err(Refusal::Unheard(why)) = reply_to_enrolment(&mut world, true) else { panic!() };
+        assert!(why.contains("it waits for gateway:3"), "{why}");
+        world.boot(gateway(3));
+        world.run(5000);
+        reply_to(&mut world, RESUME, true).unwrap();
+        assert_recovered(&world, &roster);
+    }
+}
+
+/// Only gateway 2 is left, with the first of two enrolments.
+#[test]
+fn the_resume_that_forces_a_recovery_lifts_no_doubt() {
+    for keeps_memos in [true, false] {
+        let mut world = world(3, Limits::default());
+        let (backup, roster) = changed_after_backup(&mut world);
+        enrol(&mut world, &[Row::Revoke { device: 5 }]).unwrap();
+        world.run(3000);
+        world.disks.retain(|index, _| *index == 2);
+        world
+            .disks
+            .values_mut()
+            .for_each(|disk| (disk.roster, disk.memos) = (Some(roster.clone().into()), [].into()));
+        world.aggregators_memos.retain(|_, _| keeps_memos);
+        backup.restore(&mut world, &[]);
+        reply_to(&mut world, RESUME, true).unwrap();
+        assert!(world.roster().seat(5).is_some() && catalogue(&world).roster_lost_until().is_some());
+        assert!(matches!(reply_to_enrolment(&mut world, false), Err(Refusal::NeedsForce(_))));
+    }
+}
+
+#[test]
+fn a_gateway_that_only_the_leader_does_not_hear_counts_as_away() {
+    let mut world = world(3, Limits::default());
+    let (backup, roster) = changed_after_backup(&mut world);
+    world.dead_link = Some((gateway(2), 0));
+    backup.restore(&mut world, &[]);
+    assert_recovered(&world, &roster);
 }

@@ -401,3 +401,12 @@ fn orders_of_a_tentative_time_keep_their_length_through_further_power_cuts() {
         }
     }
 }
+
+#[test]
+fn a_log_that_has_not_heard_of_the_first_readings_does_not_vouch_for_the_wall_clocks() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    std::sync::Arc::make_mut(&mut world.state).cluster.as_mut().unwrap().stocked.clear();
+    world.devices = Devices::Silent;
+    blackout(&mut world, 4000, [3600; 3], |_| true);
+    assert!(world.coordinators.values().all(|it| it.is_tentative(Mono(world.now))));
+}

@@ -180,6 +180,15 @@ fn an_old_backup_is_restored_by_the_new_rules_without_those_that_are_gone() {
 }
 
 #[test]
+fn a_restore_shuts_out_no_node_of_the_older_release() {
+    let mut world = two_upgraded(None);
+    let backup = crate::restores::Backup::of(&mut world);
+    world.outdated.insert(Role::Gateway.node(1));
+    backup.restore(&mut world, &[]);
+    assert!(world.state.format == Format::V5 && world.members[&Role::Gateway.node(1)].map().is_some());
+}
+
+#[test]
 fn a_log_of_format_4_refuses_the_orders_that_0_5_did_and_no_others() {
     let mut log = OldLog::found(founding(2, 2, 4, 2));
     log.add(Command::Upgrade(Format::V4));

@@ -83,6 +83,8 @@ pub struct World {
     pub members: BTreeMap<NodeId, Member>,
     /// A coordinator that hears only the other coordinators.
     pub cut_off: BTreeSet<u16>,
+    /// This coordinator doesn't hear this node.
+    pub dead_link: Option<(NodeId, u16)>,
     /// Coordinators that apply no entry.
     pub lagging: BTreeSet<u16>,
     /// Nodes that pass for the release before this one.
@@ -141,6 +143,7 @@ impl World {
             coordinators: BTreeMap::new(),
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
+            dead_link: None,
             lagging: BTreeSet::new(),
             outdated: BTreeSet::new(),
             told_to_take_carried: BTreeSet::new(),
@@ -443,6 +446,7 @@ impl World {
                 (Some(_), _, Message::Admin(AdminMessage::Reply { reply, .. })) => self.replies.push(reply),
                 (_, Some(coordinator), message)
                     if to.role == Role::Coordinator
+                        && self.dead_link != Some((from, to.index))
                         && (from.role == to.role || !self.cut_off.contains(&to.index)) =>
                 {
                     coordinator.on_message(now, from, message, &mut replies);

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::untracked::open_from;
 use super::{Catalogue, Miscount};
-use crate::ClusterTime;
 use crate::ranges::overlap;
 
 /// The end of the miscount that lasts until the roster is recovered.
@@ -54,9 +53,17 @@ impl Catalogue {
         self.recalled.miscounts(windows).any(|it| it.feeders.contains(&Miscount::EVERY_FEEDER))
     }
 
-    /// Whether no disk had the last roster after the restore of a backup that `ends` then. A rebuild has the archive's.
-    pub fn has_lost_roster(&self, ends: ClusterTime) -> bool {
-        let is_doubted = self.doubts_roster(&(ends.window()..ends.window().plus(1)));
+    /// The end of the last time whose roster no disk had after a restore. No order lifts that doubt, so it lasts for as
+    /// long as readings of that time are kept.
+    pub fn roster_lost_until(&self) -> Option<Window> {
+        let lost = self.recalled.miscounts.iter().filter(|it| it.feeders.contains(&Miscount::EVERY_FEEDER));
+        lost.map(|it| it.windows.end).filter(|end| *end != AWAITED && *end > self.kept_from).max()
+    }
+
+    /// Whether no disk had the last roster after the last restore. A rebuild has the archive's.
+    pub fn has_lost_roster(&self) -> bool {
+        let is_doubted =
+            self.undone().last().is_some_and(|it| self.doubts_roster(&(it.start..it.start.plus(1))));
         is_doubted && !self.awaits_roster() && !self.is_just_rebuilt()
     }
 

@@ -75,9 +75,11 @@ impl Catalogue {
     }
 
     /// Whether the feeder has a file of `windows` that was sealed before the restore of that time. The restore can't have
-    /// changed that file, so a window that was counted from it needs no second count.
+    /// changed that file, so a window that was counted from it needs no second count, unless an earlier restore had left
+    /// that count in doubt.
     pub fn has_file_from_before_restore(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         let restored = self.undone_around(windows).map(|undone| undone.end).min().unwrap_or(Window::NEVER);
-        self.counted_files(feeder, windows).any(|file| Window::of_ms(file.id.attempt()) < restored)
+        !self.awaits_earlier_comparison()
+            && self.counted_files(feeder, windows).any(|file| Window::of_ms(file.id.attempt()) < restored)
     }
 }

@@ -227,14 +227,17 @@ impl Catalogue {
         }
     }
 
+    pub(super) fn awaits_earlier_comparison(&self) -> bool {
+        self.untracked.sites.contains_key(&LOST_EARLIER)
+    }
+
     /// Whether a log of `windows` was lost unheard after a restore, and their comparison is yet to come. Nothing else
     /// can show that the other copy is whole, since its disk may be an old snapshot.
     pub fn awaits_comparison(&self, windows: &Range<Window>) -> bool {
         let mut lost =
             self.untracked.lost.iter().filter(|(gateway, _)| !self.recalled.left.contains(gateway));
         lost.any(|(_, (own, _))| overlap(own, windows))
-            || self.untracked.sites.contains_key(&LOST_EARLIER)
-                && self.uncompared().is_some_and(|all| overlap(&all, windows))
+            || self.awaits_earlier_comparison() && self.uncompared().is_some_and(|all| overlap(&all, windows))
     }
 
     /// Returns what has to count as lost with this log. Two untracked ones may have been the pair of any feeder.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{Ids, Roll, Roster, SeatTable};
@@ -79,6 +79,16 @@ impl Roster {
     /// See [`Summary::changes`]. It needs no tables.
     pub fn changes(&self) -> u64 {
         self.feeders.iter().map(Roll::revision).sum()
+    }
+
+    /// Those of a whole roster's [changes](Self::changes) that took effect before window `until`.
+    pub fn changes_before(&self, until: Window) -> u64 {
+        let terms = self.feeders.iter().filter_map(Roll::table).flat_map(|table| table.terms());
+        terms
+            .map(|(seats, it)| {
+                seats.len() as u64 * (u64::from(it.from < until) + u64::from(it.until < until))
+            })
+            .sum()
     }
 
     /// Of a whole roster. The first call reads all tables.

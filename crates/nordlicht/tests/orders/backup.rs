@@ -6,7 +6,6 @@ use std::time::Duration;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Basis, ReadingPage, WindowPage};
 use nordlicht_core::Role;
-use nordlicht_raft::{LOG_FILE, LogContents};
 use nordlicht_wire::Window;
 
 use crate::cluster::{Cluster, Files, eventually, permit};
@@ -36,6 +35,7 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     cluster.run("default-limit --w-per-device 3000");
     let coordinators = [0, 1, 2].map(|index| Role::Coordinator.node(index));
     let leader = cluster.leader();
+    first_reading(&cluster);
     let everything: Vec<_> = cluster.nodes().into_iter().map(|node| (node, cluster.files(node))).collect();
     let back_up = |line: &str| {
         let output = cluster.command(&format!("backup {line}")).output().unwrap();
@@ -73,20 +73,31 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     assert_eq!(cluster.audit(), ["default limit 3000 W for each device", "disarm region 1"]);
 
     // Every folder is put back, and nobody tells the coordinators.
+    let last_acked = eventually("a reading", || {
+        cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?.readings.last().map(|it| it.time)
+    });
     cluster.kill_all();
     everything.iter().for_each(|(node, files)| cluster.put_files(*node, files));
     cluster.use_disks(&[Role::Gateway, Role::Aggregator]);
     assert_starts_stopped(&mut cluster);
     let audit = cluster.audit();
     assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");
-    // Until then, a device may have been moved in the time that is undone.
+    // The copies lack what was acked after them, and no resume changes that.
     let ends = cluster.await_running().restored_to.unwrap();
-    let path = format!("/v1/devices/0/readings?from={ends}&to={}", ends + 400);
-    let is_stale = |cluster: &Cluster| cluster.client().get::<ReadingPage>(&path).ok().map(|page| page.stale);
-    cluster.await_status("two copies", |status| status.one_copy.is_empty());
-    assert!(eventually("a page", || is_stale(&cluster)));
+    let is_stale = |cluster: &Cluster, from| page(cluster, 0, &(from..from + 400)).map(|page| page.stale);
+    let status =
+        cluster.await_status("the loss", |status| status.one_copy.is_empty() && !status.losses.is_empty());
+    assert!(
+        status.losses.iter().any(|it| it.possible && it.from < last_acked && last_acked < it.until),
+        "{:?}",
+        status.losses
+    );
+    assert!(status.roster_unsure && eventually("a page", || is_stale(&cluster, ends)));
     cluster.run("resume");
-    eventually("the page to be whole", || is_stale(&cluster).filter(|stale| !stale));
+    cluster.await_status("the roster to be accepted", |status| !status.roster_unsure);
+    assert!(eventually("a page", || is_stale(&cluster, last_acked)));
+    let later = status.losses.iter().map(|it| it.until).max().unwrap();
+    eventually("a later page to be whole", || is_stale(&cluster, later).filter(|stale| !stale));
     eventually("the notice to end", || (!cluster.run("status").contains("RESTORED")).then_some(()));
     cluster.kill_all();
     cluster.start_all();
@@ -174,24 +185,17 @@ fn no_export_passes_for_whole_if_a_restore_has_found_no_roster() {
     }
 }
 
-/// Until the log says that a gateway has saved readings, a start waits for no device, and no time is tentative.
-fn await_devices_in_the_log(cluster: &Cluster) {
-    for coordinator in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
-        eventually("a gateway with readings in the log", || {
-            let bytes = std::fs::read(cluster.dir.data_path(coordinator).join(LOG_FILE)).ok()?;
-            let entries = format!("{:?}", LogContents::decode(&bytes).ok()?.0.entries);
-            entries.split("stocked: [").skip(1).any(|rest| !rest.starts_with(']')).then_some(())
-        });
-    }
+/// The coordinators' log may not know of it yet.
+fn first_reading(cluster: &Cluster) -> u64 {
+    eventually("a reading", || {
+        cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?.readings.first().map(|it| it.time)
+    })
 }
 
 #[test]
 fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
-    await_devices_in_the_log(&cluster);
-    let saved = eventually("a reading", || {
-        cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?.readings.first().map(|it| it.time)
-    });
+    let saved = first_reading(&cluster);
     cluster.kill_devices();
     cluster.kill_all();
     cluster.start_all();
@@ -202,7 +206,7 @@ fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
 #[test]
 fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_restore() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
-    await_devices_in_the_log(&cluster);
+    first_reading(&cluster);
     let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
     cluster.kill_devices();
     restore(&mut cluster, &backup);
@@ -212,7 +216,7 @@ fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_resto
 #[test]
 fn a_tentative_time_is_behind_without_any_restore() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
-    await_devices_in_the_log(&cluster);
+    first_reading(&cluster);
     cluster.kill_devices();
     cluster.kill_all();
     start_and_expect_no_silent_end(&mut cluster);

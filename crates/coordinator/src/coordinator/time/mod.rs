@@ -178,6 +178,14 @@ impl Timekeeper {
         silent().filter(|_| is_open).map(|(gateway, _)| gateway.index).collect()
     }
 
+    /// The coordinators' log hears of a cluster's first readings only after their acks, so the gateways get as long to
+    /// tell of them as devices get to tell the time.
+    pub fn are_logs_empty(&self, now: Mono, map: &ClusterMap) -> bool {
+        let have_told = map.with_role(Role::Gateway).all(|(gateway, _)| self.saved.contains_key(&gateway));
+        self.saved.values().all(|until| *until == ClusterTime(0))
+            && (have_told || self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT))
+    }
+
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         let time = self.time(now)?.0;
         Some(TimeMark {

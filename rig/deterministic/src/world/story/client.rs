@@ -8,10 +8,11 @@ use nordlicht_aggregator::{Reader, View};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Loss, Step};
 use nordlicht_core::Role;
+use nordlicht_core::catalogue::Miscount;
 use nordlicht_core::ranges::merged;
 use nordlicht_wire::{FeederId, Seat, Window};
 
-use super::{Stage, StoryAnswers};
+use super::{FEEDERS, Stage, StoryAnswers};
 use crate::book::{Book, Exported, brief, check_settled};
 use crate::constants::REGIONS;
 use crate::copies::durable_blocks;
@@ -22,6 +23,11 @@ use crate::{Micros, SECOND, ensure};
 const TO_SHOW: Micros = 2 * SECOND;
 /// From the last outage's end until all before it is sealed and counted.
 const TO_COUNT: Micros = 60 * SECOND;
+
+/// An enrolment at the tentative time of a restore leaves its feeders stale up to the step of the time.
+fn is_undated(view: &View, feeder: FeederId, window: Window) -> bool {
+    view.copies.has_undone(&(window..window.plus(1)), |doubt| doubt.reseated.contains(&feeder))
+}
 
 impl Stage {
     fn book(&self) -> &Book {
@@ -100,6 +106,28 @@ impl Stage {
         exported.collect()
     }
 
+    /// The named losses. If the last disk with an enrolment may be gone, the time of a lost roster counts as one too, since
+    /// no loss can name a feeder that the cluster lacks.
+    fn losses(&self, view: &View) -> Vec<Loss> {
+        let doubts = view.copies.catalogue().into_iter().flat_map(|it| &it.recalled.miscounts);
+        let lost =
+            doubts.filter(|it| self.register.is_none() && it.feeders.contains(&Miscount::EVERY_FEEDER));
+        let named = lost.map(|doubt| {
+            let (from, until) = (doubt.windows.start.start_ms(), doubt.windows.end.start_ms());
+            let feeders = Vec::from_iter(0..=FEEDERS.len() as FeederId);
+            Loss {
+                at: until,
+                feeders,
+                from,
+                until,
+                ranges: vec![[from, until]],
+                possible: true,
+                contested: false,
+            }
+        });
+        view.copies.losses().into_iter().chain(named).collect()
+    }
+
     /// Call it after the last outage.
     pub fn answers(&mut self) -> Result<StoryAnswers, String> {
         self.run(TO_COUNT);
@@ -107,8 +135,8 @@ impl Stage {
         let (export, losses) = (self.export(&view), view.copies.losses());
         Ok(StoryAnswers {
             exported: export.iter().map(|it| (it.device, it.time_ms)).collect(),
-            named_losses: losses.len(),
             verdict: self.book().check_export(&export, &losses),
+            losses,
         })
     }
 
@@ -118,13 +146,17 @@ impl Stage {
         let counted = self.wait(TO_COUNT, |stage| stage.is_counted(old));
         self.check_windows()?;
         let (view, _) = self.views().pop().ok_or("wedged: no aggregator answers")?;
-        let (export, losses) = (self.export(&view), view.copies.losses());
+        let (export, losses) = (self.export(&view), self.losses(&view));
         self.tally.lost = self.book().check_export(&export, &losses)?;
         self.tally.acked = self.book().acked().count() as u64;
         self.check_seatings(&export)?;
         let mut counts = BTreeMap::<_, u64>::new();
         export.iter().for_each(|it| *counts.entry((it.feeder, Window::of_ms(it.time_ms))).or_default() += 1);
-        for shown in self.shown_windows().iter().filter(|it| it.window() < old) {
+        for shown in self
+            .shown_windows()
+            .iter()
+            .filter(|it| it.window() < old && !(it.stale && is_undated(&view, it.id, it.window())))
+        {
             check_settled(shown, counts.get(&(shown.id, shown.window())).copied().unwrap_or(0), &losses)?;
             self.tally.final_windows += u64::from(shown.is_final);
         }
@@ -144,7 +176,7 @@ impl Stage {
     /// loss near it. No page of that time waits for a count any more.
     fn is_counted(&self, old: Window) -> Result<(), String> {
         let (views, shown) = (self.views(), self.shown_windows());
-        let losses = Vec::from_iter(views.iter().flat_map(|(view, _)| view.copies.losses()));
+        let losses = Vec::from_iter(views.iter().flat_map(|(view, _)| self.losses(view)));
         let mut finals = BTreeMap::<_, usize>::new();
         shown
             .iter()
@@ -163,7 +195,9 @@ impl Stage {
         };
         let mut due =
             self.book().windows().filter(|&(feeder, window)| window < old && !is_beside_loss(feeder, window));
-        if let Some((feeder, window)) = due.find(|key| finals.get(key) != Some(&2)) {
+        let is_excused =
+            |&(feeder, window): &_| views.iter().any(|(view, _)| is_undated(view, feeder, window));
+        if let Some((feeder, window)) = due.find(|key| finals.get(key) != Some(&2) && !is_excused(key)) {
             let own = shown.iter().filter(|it| (it.id, it.window()) == (feeder, window)).map(brief);
             return Err(format!(
                 "never final: feeder {feeder} at {} shows {:?}",

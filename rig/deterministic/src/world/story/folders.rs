@@ -119,8 +119,6 @@ impl Stage {
     pub fn lose_disk(&mut self, node: NodeId) {
         self.doubt_register();
         self.folders.unmounted.remove(&node);
-        // A copy that came back for a lost disk would be an old snapshot, which only some seeds may play.
-        self.folders.copies.remove(&node);
         self.folders.beneath.remove(&node);
         let new = self.folders.make(Snapshot::default());
         self.restart_on(node, new);

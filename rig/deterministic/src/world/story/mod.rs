@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::Loss;
 use nordlicht_coordinator::Thresholds;
 use nordlicht_coordinator::time::TimeMark;
 use nordlicht_core::catalogue::SPAN_WINDOWS;
@@ -46,7 +47,7 @@ const END: [Act; 3] = [Act::Settle, Act::Outage, Act::Settle];
 pub struct StoryAnswers {
     /// The device and time of each exported reading.
     pub exported: BTreeSet<(Option<DeviceId>, u64)>,
-    pub named_losses: usize,
+    pub losses: Vec<Loss>,
     /// The check of the export against the acks.
     pub verdict: Result<u64, String>,
 }
@@ -80,6 +81,12 @@ struct Stage {
     backups: Vec<Backup>,
     suffered: Vec<Fault>,
     dead: BTreeSet<u16>,
+    /// For the next restore.
+    delays: Vec<(NodeId, Micros)>,
+    /// The nodes that have yet to start after a restore, and when they will.
+    late: BTreeMap<NodeId, Micros>,
+    /// The devices whose last confirmed enrolment is a revocation.
+    revoked: BTreeSet<DeviceId>,
     /// The gateways whose addition a restore has undone.
     forgotten: BTreeSet<u16>,
     /// What the operator has enrolled, while every order is known to stand.
@@ -144,6 +151,9 @@ impl Stage {
             backups,
             suffered,
             dead,
+            delays: Vec::new(),
+            late: BTreeMap::new(),
+            revoked: BTreeSet::new(),
             forgotten,
             register,
             replies,
@@ -177,6 +187,7 @@ impl Stage {
                 self.apply(&[]);
             }
             Act::Outage => self.black_out(true, |_| {}),
+            Act::Delay(node, delay) => self.delays.push((node, delay)),
             Act::Restore(restore) => self.restore(restore),
             Act::ReplaceDead if self.dead.is_empty() => {}
             Act::ReplaceDead => {
@@ -187,6 +198,7 @@ impl Stage {
             }
             Act::Settle => {
                 self.settle()?;
+                self.check_revocations()?;
                 self.check_windows()?;
             }
         }
@@ -209,13 +221,18 @@ impl Stage {
             self.world.network.now = now;
             self.world.step(true);
             self.follow_moves();
+            if self.late.extract_if(.., |_, starts| *starts <= now).count() > 0 {
+                self.apply(&[]);
+            }
         }
     }
 
     /// Puts the lasting faults in force, and these others.
     fn apply(&mut self, others: &[Fault]) {
-        let dead = self.dead.iter().map(|it| Fault::PowerCut(Role::Gateway.node(*it), Damage::Intact));
-        let all = dead.chain(self.suffered.iter().chain(others).copied());
+        let off = self.dead.iter().map(|it| Role::Gateway.node(*it)).chain(self.late.keys().copied());
+        let all = off
+            .map(|node| Fault::PowerCut(node, Damage::Intact))
+            .chain(self.suffered.iter().chain(others).copied());
         let now = self.now();
         self.world.plan.faults = all.map(|fault| (now..now + STEP, fault)).collect();
         self.world.follow_faults();
@@ -227,6 +244,7 @@ impl Stage {
 
     /// Every node loses power, and `meanwhile` happens.
     fn black_out(&mut self, is_long: bool, meanwhile: impl FnOnce(&mut Self)) {
+        self.late.clear();
         let long = Self::devices_off().chain([Fault::Leap(LONG_OUTAGE_S)]).filter(|_| is_long);
         self.apply(&Vec::from_iter(long.chain([Fault::Blackout])));
         self.world.servers.iter_mut().flat_map(|it| &mut it.folder).for_each(|it| it.duty = None);
@@ -247,6 +265,8 @@ impl Stage {
         }
         self.tally.restores += 1;
         self.black_out(is_long, |stage| {
+            let now = stage.now();
+            stage.late.extend(stage.delays.drain(..).map(|(node, delay)| (node, now + delay)));
             stage.dead.extend(dies);
             dies.into_iter().chain(rolls_back).for_each(|_| stage.doubt_register());
             rolls_back.into_iter().for_each(|gateway| stage.roll_back(Role::Gateway.node(gateway)));
@@ -264,6 +284,7 @@ impl Stage {
 
     /// Lets the aggregators save every published count. Without any from after a snapshot, nothing can notice that it is old.
     fn stop_in_order(&mut self) {
+        self.late.clear();
         self.apply(&Vec::from_iter(Self::devices_off()));
         self.run(2 * SECOND);
         for server in &mut self.world.servers {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request, Row};
 use nordlicht_core::token::{Errand, Token, TokenRole};
 use nordlicht_core::{Message, NodeState, Role};
+use nordlicht_state::Cluster;
 use nordlicht_wire::{DeviceId, FeederId, SigningKey, Window};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -117,6 +118,14 @@ impl Stage {
             _ => {}
         }
         let is_done = matches!(answer, Some(Ok(_)));
+        for row in rows.iter().filter(|_| !matches!(answer, Some(Err(_)))) {
+            match *row {
+                Row::Revoke { device } => self.revoked.extend(is_done.then_some(device)),
+                Row::Enrol { device, .. } | Row::Move { device, .. } | Row::Reinstate { device, .. } => {
+                    _ = self.revoked.remove(&device)
+                }
+            }
+        }
         self.tally.enrolments += u64::from(is_done);
         let is_doubted = matches!(answer, Some(Err(Refusal::NeedsForce(_))));
         ensure(is_done || is_doubted || !is_calm, || format!("wedged: {rows:?} get {answer:?}"))
@@ -127,7 +136,26 @@ impl Stage {
         self.register.take_if(|register| register.is_frail);
     }
 
+    /// Each confirmed revocation holds, unless `status` has said that enrolments may be undone.
+    pub fn check_revocations(&mut self) -> Result<(), String> {
+        self.heed_doubts();
+        let roster = &self.world.log.cluster().roster;
+        let revived = self.revoked.iter().find(|device| roster.seat(**device).is_some());
+        ensure(revived.is_none(), || {
+            format!("undone revocation: {revived:?} is enrolled, and nothing says so")
+        })
+    }
+
+    fn heed_doubts(&mut self) {
+        let Cluster { catalogue, roster, .. } = self.world.log.cluster();
+        if catalogue.has_lost_roster() || catalogue.may_have_lost_roster() {
+            self.revoked.retain(|device| roster.seat(*device).is_none());
+        }
+    }
+
     pub fn settle(&mut self) -> Result<(), String> {
+        let last_start = self.late.values().max().map_or(0, |starts| starts.saturating_sub(self.now()));
+        self.run(last_start);
         self.suffered.clear();
         self.apply(&[]);
         self.mount(|_| true);
@@ -162,6 +190,7 @@ impl Stage {
                 self.order(Order::RemoveNode { node }, true)?;
             }
         }
+        self.heed_doubts();
         let cluster = self.world.log.cluster();
         if cluster.map.settings.restored_to.is_some() || cluster.catalogue.awaits_roster() {
             let is_forced = may_force && cluster.catalogue.awaits_roster();

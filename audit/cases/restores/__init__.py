@@ -1,0 +1,1 @@
+"""Restores and rebuilds that meet a further slip or fault."""
