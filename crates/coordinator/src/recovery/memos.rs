@@ -394,3 +394,18 @@ fn still_lost(loss: &Loss, ends: Window, catalogue: &Catalogue) -> Option<Loss> 
     let is_made_good = loss.tenures.iter().all(|(_, tenure)| tenure.formers.iter().any(is_back));
     (loss.tenures.is_empty() || !is_made_good).then(|| loss.clone())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of a cluster with three gateways, in which one of four devices was revoked.
+    #[test]
+    fn a_memo_of_release_0_6_0_is_read() {
+        let (mut memos, keeper) = (Memos::default(), Role::Aggregator.node(0));
+        let saved = include_bytes!("../../tests/machine/testdata/memo-0.6.0");
+        memos.on_told(keeper, &[Bytes::from_static(saved)]);
+        let [(_, memo)] = &memos.told[&keeper][..] else { panic!("it is not read") };
+        assert_eq!((memo.last.roster_changes, memo.last.folders.len()), (5, 3));
+    }
+}
