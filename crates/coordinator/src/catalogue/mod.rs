@@ -249,7 +249,7 @@ impl History {
             }
             missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
             self.comparisons.plan(cluster, &mut changes);
-            self.log_ends.plan(cluster, &mut changes);
+            self.log_ends.plan(&self.memos, (state, cluster), &mut changes);
             let of_sealing = changes.len();
             self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
             self.mending.plan((now, at), catalogue, &states, &mut changes);

@@ -10,14 +10,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{
-    Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
+    Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Tenure, Undone,
 };
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, NodeId, Role};
 use nordlicht_state::{Cluster, Command, Format, LastKnown, State};
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::unwitnessed::LogEnds;
@@ -274,6 +274,14 @@ impl Memos {
         let is_short = memo.last.roster_changes > roster.changes_before(undone.end);
         self.roster_agrees_with = (!is_short).then_some(version);
         is_short.then_some(Change::Undone(doubt))
+    }
+
+    /// The parts of losses that a returned log had withdrawn by the newest memo of an undone time, and had yet to hand on.
+    pub fn regained(&self, state: &State, catalogue: &Catalogue) -> Vec<(FeederId, Tenure)> {
+        let newest = self.of_undone_times(state, catalogue).pop_last();
+        let tenures =
+            newest.into_iter().flat_map(|(_, (memo, _))| &memo.losses).flat_map(|loss| &loss.tenures);
+        tenures.filter(|(_, it)| !it.holders.is_empty()).cloned().collect()
     }
 
     /// How far the gateway's log had come, if it had no feeders by the last memo that another node has of the time

@@ -5,6 +5,7 @@
 //! the log is sound, that time is the outage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use nordlicht_core::Role;
 use nordlicht_core::catalogue::{Catalogue, Change};
@@ -65,7 +66,7 @@ impl LogEnds {
     }
 
     /// Beside a lost log the time is stale until [`Change::Compared`], so that log may yet return.
-    pub fn plan(&self, cluster: &Cluster, changes: &mut Vec<Change>) {
+    pub fn plan(&self, memos: &Memos, (state, cluster): (&State, &Cluster), changes: &mut Vec<Change>) {
         let catalogue = &cluster.catalogue;
         let Some(uncompared) = catalogue.uncompared().filter(|it| it.end != Window::NEVER) else { return };
         let is_due = match catalogue.awaits_comparison(&uncompared) {
@@ -75,19 +76,27 @@ impl LogEnds {
         if !is_due {
             return;
         }
-        let windows = self.earliest(catalogue).max(uncompared.start)..uncompared.end;
+        let unshown = BTreeSet::from_iter(catalogue.unshown_logs(&(Window(0)..Window::NEVER)));
+        let windows = self.earliest(catalogue, &unshown).max(uncompared.start)..uncompared.end;
         let feeders = (0..=FeederId::MAX).take(cluster.roster.feeders().len());
-        let doubted = Vec::from_iter(feeders.map(|feeder| (feeder, windows.clone())));
-        if !windows.is_empty() && doubted.iter().any(|(feeder, it)| !catalogue.has_lost_all(*feeder, it)) {
-            changes.push(Change::Shortfalls(doubted));
-        }
+        let after_ends = Vec::from_iter(feeders.map(|feeder| (feeder, windows.clone())));
+        // No partner had what a lost log had only just brought back.
+        let mut regained = memos.regained(state, catalogue);
+        regained.retain(|(_, tenure)| tenure.holders.iter().all(|it| unshown.contains(it)));
+        let until_restore = |it: Range<Window>| it.start..it.end.min(uncompared.end);
+        let regained =
+            Vec::from_iter(regained.into_iter().map(|(feeder, it)| (feeder, until_restore(it.windows))));
+        let is_unnamed = |(feeder, windows): &(FeederId, Range<Window>)| {
+            !windows.is_empty() && !catalogue.has_lost_all(*feeder, windows)
+        };
+        let doubts = [after_ends, regained].into_iter().filter(|doubt| doubt.iter().any(is_unnamed));
+        changes.extend(doubts.map(Change::Shortfalls));
     }
 
     /// Of the logs that count as whole. One whose end has been forgotten may lack anything.
-    fn earliest(&self, catalogue: &Catalogue) -> Window {
-        let unshown = BTreeSet::from_iter(catalogue.unshown_logs(&(Window(0)..Window::NEVER)));
+    fn earliest(&self, catalogue: &Catalogue, unshown: &BTreeSet<u16>) -> Window {
         let shown = BTreeSet::from_iter(catalogue.disks.keys().chain(self.open_from.keys()).copied());
-        let ends = shown.difference(&unshown).map(|it| self.open_from.get(it).copied().unwrap_or_default());
+        let ends = shown.difference(unshown).map(|it| self.open_from.get(it).copied().unwrap_or_default());
         ends.min().unwrap_or(Window::NEVER)
     }
 }
