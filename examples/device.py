@@ -902,7 +902,7 @@ def main() -> None:
 
     device = Device(keys, boot_count, clock(), uplink.send, battery, report, clock)
     while True:
-        if datagram := uplink.receive(0.004):
+        if datagram := uplink.receive(0.004, device.is_counted or not device.is_asked()):
             device.is_tunnelled = any(lane.tried_udp for lane in uplink.lanes.values())
             device.receive(clock(), datagram)
         device.tick(clock())

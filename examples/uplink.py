@@ -25,6 +25,7 @@ class Lane:
         self.unanswered, self.unanswered_since, self.last_heard, self.calls = 0, 0.0, 0.0, 0
         self.only_relay: tuple[str, int] | None = None
         self.tried_relay: tuple[str, int] | None = None
+        self.has_order = False
         self.tls = ssl.create_default_context(cadata=authority)
         self.name = name or "tunnel.nordlicht.internal"
         self.end, self.threads_end = socket.socketpair(type=socket.SOCK_DGRAM)
@@ -90,7 +91,7 @@ class Lane:
                         return
                     received += more
             while len(received) >= (end := 2 + int.from_bytes(received[:2], "little")):
-                if end > 2 and received[2] & 0xF0 != ROUTE:
+                if end > 2 and received[2] & 0xF0 != ROUTE and (self.has_order or received[2] & 0xF0 != COMMAND):
                     stalls_at = math.inf
                 self.threads_end.send(received[2:end])
                 received = received[end:]
@@ -147,10 +148,13 @@ class Uplink:
                         old.close()
                 self.udp[of_relays].sendto(frame, (mapped if self.is_dual else host, port))
 
-    def receive(self, wait_s: float) -> bytes | None:
+    def receive(self, wait_s: float, has_order: bool) -> bytes | None:
+        """Commands come even if hellos are lost, so they prove a way only while the device `has_order`."""
+        for it in self.lanes.values():
+            it.has_order = has_order
         for source in select.select([*self.udp, *(lane.end for lane in self.lanes.values())], [], [], wait_s)[0]:
             datagram = source.recv(1200)
-            if datagram and source in self.udp:
+            if datagram and source in self.udp and (has_order or datagram[0] & 0xF0 != COMMAND):
                 self.watches[datagram[0] & 0xF0 in OF_RELAYS].on_received(datagram)
             if datagram and (lane := self.lanes.get(datagram[0] & 0xF0 in OF_RELAYS)):
                 lane.on_received(datagram, source in self.udp)

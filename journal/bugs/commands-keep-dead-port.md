@@ -1,11 +1,14 @@
 # commands-keep-dead-port
 
-**Open. Found by** a tester of home links, on 0.6.0.
+**Found by** an outside test of 0.6.0.
 
-**Shows:** a router changes its address, and keeps the old one for flows in use. What is sent from that address is dropped, and what is sent to it still arrives. The agent's battery is then unsteered for 105 s, in 3 runs of 3.
+**Shown.** A router kept a dead public address for flows in use, though what was sent to it still arrived. A battery under a dispatch was unsteered for 105 s.
 
-**Cause, by reading:** `PortWatch` takes any command for proof of the port. Commands come unasked, for the 100 s of the subscription, while every hello is lost and the ticket ends. The protocol's page and `examples/uplink.py` have the same rule.
+**Cause.** Any command was taken for proof of the way. Commands come unasked for 100 s, while every hello is lost and the ticket ends.
 
-**Not yet tried:** letting only welcomes prove the port. Relays shed hellos under load, so a device must then keep listening on its old port, or a busy relay would cost it its commands.
+**Fix.** A command is proof only while the device holds an order. Once its ticket has ended, the lane takes a new port 10 s later.
+Giving the way up as soon as hellos to both relays go unanswered would be quicker. But relays that shed hellos would then cost every device the commands that it still obeys.
 
-**Test:** the case.
+**Test.** The case of this name.
+
+**Cost.** A concentrator still takes any command for proof, since it can't tell whom those count. That was not played.

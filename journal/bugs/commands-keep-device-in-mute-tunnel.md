@@ -1,11 +1,14 @@
 # commands-keep-device-in-mute-tunnel
 
-**Open. Found by** a tester of tunnels, on 0.6.0.
+**Found by** an outside test of 0.6.0.
 
-**Shows:** what one of two tunnels sends to the relays is dropped, one way only. The agent's battery is without its order for 101 s, beside a healthy tunnel, in 3 runs of 3.
+**Shown.** A tunnel could no longer send to the relays, and still got their commands. Beside a working tunnel, a battery was without its order for 101 s of 110.
 
-**Cause, by reading:** the mistake of [commands-keep-dead-port](commands-keep-dead-port.md), in `Dialler::carry`. Any datagram but a route counts as an answer.
+**Cause.** Any command was taken for proof of the way. Commands come unasked for 100 s, while every hello is lost and the ticket ends.
 
-**Not yet tried:** giving a connection up when hellos to both relays stay unanswered. [One dead relay](../tunnel-lanes.md) must not do that.
+**Fix.** A command is proof only while the device holds an order. Once its ticket has ended, the lane calls the next tunnel 5 s later.
+Giving the way up as soon as hellos to both relays go unanswered would be quicker. But relays that shed hellos would then cost every device the commands that it still obeys.
 
-**Test:** the case.
+**Test.** The case of this name.
+
+**Cost.** None.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path;
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -181,6 +182,7 @@ impl Firmware {
             let now = now();
             device.set_claim(now, host.follower.claim(now));
             let order = device.order(now);
+            host.uplink.has_order.store(order.is_some(), Ordering::Relaxed);
             let watts = host.follower.steer(now, order.map_or(0, |it| it.activation()));
             let setpoint = watts.zip(order).map(|(watts, it)| Setpoint { watts, until: it.hold_until });
             plug.setpoint.send_if_modified(|last| std::mem::replace(last, setpoint) != setpoint);

@@ -3,11 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use nordlicht_device::{Fallback, Lane, PortWatch};
 use nordlicht_tunnel::{Dialler, open_socket};
-use nordlicht_wire::wrap_envelope;
+use nordlicht_wire::{Kind, wrap_envelope};
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -22,23 +23,26 @@ pub struct Uplink {
     /// By [`Lane`]. Empty if the cluster has no tunnel.
     lanes: Vec<(Fallback, Sender<Vec<u8>>)>,
     from_tunnel: Receiver<Vec<u8>>,
+    /// Whether the device holds an order. Commands that give it none prove no way, since they come even if its hellos are lost.
+    pub has_order: Arc<AtomicBool>,
     /// Whether the last answer came while a lane used the tunnel.
     pub is_tunnelled: bool,
 }
 
 impl Uplink {
     pub fn open(keys: &Keys) -> Result<Self> {
-        let ((down, from_tunnel), mut lanes) = (mpsc::channel(1), Vec::new());
+        let ((down, from_tunnel), mut lanes, mut has_order) = (mpsc::channel(1), Vec::new(), Arc::default());
         if let Some(first) = (keys.id as usize).checked_rem(keys.tunnels.len()) {
             let mut tunnels = keys.tunnels.clone();
             tunnels.rotate_left(first);
             let dialler = Dialler::new(&keys.tunnel_authority, keys.tunnel_name.as_deref(), tunnels)
                 .context("bad `tunnel_authority` or `tunnel_name`")?;
             lanes.resize_with(2, || (Fallback::default(), dialler.lane(down.clone())));
+            has_order = dialler.has_order;
         }
         let socket = Arc::new(open_socket().context("cannot open a UDP socket")?);
         let sockets = [socket.clone(), socket].map(|socket| (socket, PortWatch::default()));
-        Ok(Self { sockets, lanes, from_tunnel, is_tunnelled: false })
+        Ok(Self { sockets, lanes, from_tunnel, has_order, is_tunnelled: false })
     }
 
     /// The device treats a failure as any other lost datagram.
@@ -68,7 +72,8 @@ impl Uplink {
             datagram = receive_from(of_relays) => (datagram?, true),
             Some(datagram) = self.from_tunnel.recv() => (datagram, false),
         };
-        if by_udp {
+        let is_command = datagram.first().is_some_and(|first| first & 0xF0 == Kind::Command as u8);
+        if by_udp && (!is_command || self.has_order.load(Ordering::Relaxed)) {
             self.sockets[Lane::of(&datagram) as usize].1.on_received(&datagram);
         }
         if let Some((fallback, _)) = self.lanes.get_mut(Lane::of(&datagram) as usize) {

@@ -40,6 +40,7 @@ impl PortWatch {
     }
 
     /// Routes prove nothing, since they also come from gateways that the lane has only just turned to.
+    /// Leave commands out while the device holds no order: they come even if its hellos are lost, and its ticket has ended.
     pub fn on_received(&mut self, datagram: &[u8]) {
         if is_any(datagram, &[Kind::Ack, Kind::Command]) {
             *self = Self::default();

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,6 +31,8 @@ pub struct Dialler {
     connector: TlsConnector,
     name: ServerName<'static>,
     tunnels: Vec<SocketAddr>,
+    /// Whether the device holds an order. Commands come unasked, so only then are they a cause to keep a connection.
+    pub has_order: Arc<AtomicBool>,
 }
 
 impl Dialler {
@@ -43,7 +46,7 @@ impl Dialler {
             .with_root_certificates(roots)
             .with_no_client_auth();
         let name = name.unwrap_or(TUNNEL_NAME).to_owned().try_into()?;
-        Ok(Self { connector: Arc::new(config).into(), name, tunnels })
+        Ok(Self { connector: Arc::new(config).into(), name, tunnels, has_order: Arc::default() })
     }
 
     /// Starts one lane, which takes datagrams in their envelopes and gives the answers to `down`. It connects
@@ -90,7 +93,8 @@ impl Dialler {
             loop {
                 let datagram = read_datagram(&mut from_tunnel).await?;
                 // Any gateway sends routes, even if this tunnel can't reach the device's own.
-                if datagram.first().is_some_and(|first| first & 0xF0 != Kind::Route as u8) {
+                let is = |kind: Kind| datagram.first().is_none_or(|first| first & 0xF0 == kind as u8);
+                if !is(Kind::Route) && (!is(Kind::Command) || self.has_order.load(Ordering::Relaxed)) {
                     is_owed.send_replace(false);
                 }
                 if down.send(datagram).await.is_err() {
