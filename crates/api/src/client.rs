@@ -38,6 +38,10 @@ const SLOW: Duration = Duration::from_secs(30);
 /// How long an aggregator that is slow to answer may take to show that it is still there.
 const PULSE: Duration = Duration::from_millis(700);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
+/// For the numbers in one URL. By default, proxies such as nginx refuse a request line of over 8 KiB.
+pub const MOST_LIST_BYTES: usize = 7500;
+/// So many ids fit, with their commas.
+pub const MOST_IDS: usize = MOST_LIST_BYTES / 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Scope {
@@ -182,7 +186,8 @@ impl Client {
 
     /// The same, with `read_from` for these windows only.
     pub fn placement_of(&self, range: &Range<Window>) -> Result<Placements, Error> {
-        self.get(&format!("/v1/placement?from={}&to={}", range.start.start_ms(), range.end.start_ms()))
+        let path = format!("/v1/placement?from={}&to={}", range.start.start_ms(), range.end.start_ms());
+        self.get_fresh(&path, SLOW, |it: &Placements| it.lacking.len())
     }
 
     /// With the seats of these feeders only, or of all if none is named.

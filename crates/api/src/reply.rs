@@ -906,6 +906,14 @@ pub struct ReadingPage {
     /// As in a window, for any time of this page.
     #[serde(default)]
     pub time_unsure: bool,
+    /// All of this page's time is closed, so the device can deliver no more of it.
+    #[serde(default, rename = "final", deserialize_with = "false_if_cut_off")]
+    pub is_final: bool,
+}
+
+/// Postcard names no fields, so the page of an aggregator of 0.6.0 just ends earlier.
+fn false_if_cut_off<'de, D: serde::Deserializer<'de>>(flag: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(flag).unwrap_or(false))
 }
 
 /// Stored blocks of one gateway, as `nordlicht_store` encodes them. Always in postcard.

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 
 pub use index::Index;
 pub use lineage::{Print, Summary};
-pub use listing::{Listing, Run};
+pub use listing::{ListedRoll, Listing, Run};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 pub use seat_set::SeatSet;
 use serde::{Deserialize, Serialize};

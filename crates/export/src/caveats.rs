@@ -67,6 +67,12 @@ impl Caveats {
         self.found().kinds.insert(caveat);
     }
 
+    pub fn mark_if(&self, applies: bool, caveat: Caveat) {
+        if applies {
+            self.mark(caveat);
+        }
+    }
+
     pub fn warn(&self, caveat: Caveat, explanation: &str) {
         self.mark(caveat);
         self.found().lines.push(format!("warning: {explanation}"));

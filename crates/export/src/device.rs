@@ -15,7 +15,7 @@ use crate::omissions::span;
 use crate::output::Output;
 use crate::retry::{Doubt, retry};
 use crate::selection::Selection;
-use crate::sorted::{CLOSED_WITHIN, HOUR};
+use crate::sorted::HOUR;
 use crate::table::Reading;
 use crate::turns::in_turns;
 
@@ -44,9 +44,6 @@ pub fn export(
             Ok(page)
         })
     };
-    if end.plus(CLOSED_WITHIN) > Window::of_ms(selection.now_ms) {
-        caveats.mark(Caveat::NotFinal);
-    }
     let (mut batch, mut stale) = (output.batch(), None::<Range<u64>>);
     let mut write = |page: ReadingPage, windows: &Range<Window>| {
         if page.stale {
@@ -55,9 +52,9 @@ pub fn export(
             let from = stale.take().map_or(windows.start.start_ms(), |so_far| so_far.start);
             stale = Some(from..page.next.unwrap_or(windows.end.start_ms()));
         }
-        if page.time_unsure {
-            caveats.mark(Caveat::TimeUnsure);
-        }
+        caveats.mark_if(!page.is_final, Caveat::NotFinal);
+        caveats.mark_if(!page.late.is_empty(), Caveat::Late);
+        caveats.mark_if(page.time_unsure, Caveat::TimeUnsure);
         let late = page.late.iter().map(|it| (it, true));
         let mut all = Vec::from_iter(page.readings.iter().map(|it| (it, false)).chain(late));
         all.sort_by_key(|(reading, _)| reading.time);

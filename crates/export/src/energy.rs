@@ -118,7 +118,11 @@ pub fn export(
 ) -> Result<()> {
     let selection = &selection.with_seats(client)?;
     let (Selection { roster, feeders, caveats, .. }, end) = (selection, selection.windows.end);
-    let (first, gaps) = first_window(client, selection)?;
+    let (first, mut gaps) = first_window(client, selection)?;
+    // Once the cluster exists, a time without readings is a gap in each device's rows.
+    let founded = Window::of_ms(retry(|_| Ok(client.stock()?))?.founded_us / 1000);
+    let first = first.min(founded.max(selection.windows.start));
+    gaps.retain(|gap| gap.from < first.start_ms());
     let mut omissions = crate::omissions::Omissions::default();
     omissions.add([].iter(), &gaps);
     omissions.explain(caveats);

@@ -6,7 +6,6 @@ use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_wire::Window;
 
-use crate::caveats::Caveat;
 use crate::omissions::{Omissions, require_whole};
 use crate::output::Output;
 use crate::retry::retry;
@@ -37,7 +36,6 @@ pub fn each_window(
     mut take: impl FnMut(Aggregate) -> Result<()>,
 ) -> Result<Omissions> {
     let (regions, mut omissions) = (selection.regions(), Omissions::default());
-    let mut late = 0;
     let (whose, asked, wanted) = match scope {
         Scope::Regions => ("region", &regions[..], &regions),
         Scope::Feeders => ("feeder", selection.feeder_ids(), &selection.feeders),
@@ -56,15 +54,10 @@ pub fn each_window(
         })?;
         omissions.add(page.windows.iter(), &page.gaps);
         omissions.mark(&selection.caveats);
-        late += page.windows.iter().filter(|window| window.late).count();
         page.windows.into_iter().try_for_each(&mut take)?;
         Ok(page.next)
     })?;
     omissions.explain(&selection.caveats);
-    if late > 0 {
-        let why = "readings of their time turned up after they were closed, and are not counted";
-        selection.caveats.warn(Caveat::Late, &format!("{late} windows are `late`: {why}"));
-    }
     Ok(omissions)
 }
 

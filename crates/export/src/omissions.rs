@@ -21,6 +21,8 @@ pub struct Omissions {
     stale: u64,
     /// Those that are whole, but may have the wrong date. They fail nothing.
     time_unsure: u64,
+    /// Those that don't count some readings of their time. They fail nothing either.
+    late: u64,
     /// Windows to which devices may still add readings.
     not_final: u64,
     /// The devices that those windows lack, counted once for each window.
@@ -69,6 +71,7 @@ impl Omissions {
         for window in windows {
             self.stale += u64::from(window.stale);
             self.time_unsure += u64::from(window.time_unsure);
+            self.late += u64::from(window.late);
             if !window.is_final {
                 self.not_final += 1;
                 self.unheard += window.enrolled.saturating_sub(window.devices);
@@ -85,6 +88,7 @@ impl Omissions {
     pub fn join(&mut self, other: Self) {
         self.stale += other.stale;
         self.time_unsure += other.time_unsure;
+        self.late += other.late;
         self.not_final += other.not_final;
         self.unheard += other.unheard;
         self.gaps.extend(other.gaps);
@@ -95,6 +99,7 @@ impl Omissions {
         let counts = [
             (self.not_final, Caveat::NotFinal),
             (self.stale, Caveat::Stale),
+            (self.late, Caveat::Late),
             (self.time_unsure, Caveat::TimeUnsure),
         ];
         let of_windows = counts.into_iter().filter(|(count, _)| *count > 0).map(|(_, caveat)| caveat);
@@ -117,6 +122,11 @@ impl Omissions {
         }
         for (count, caveat, what) in [
             (self.stale, Caveat::Stale, "`stale`: more may be saved than any aggregator has counted"),
+            (
+                self.late,
+                Caveat::Late,
+                "`late`: readings of their time turned up after they were closed, and are not counted",
+            ),
             (
                 self.time_unsure,
                 Caveat::TimeUnsure,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use nordlicht_api::client::Client;
+use nordlicht_api::client::{Client, MOST_IDS};
 use nordlicht_api::moment::{self, Moment};
 use nordlicht_api::reply::{Step, UNSETTLED_LOG_WINDOWS};
 use nordlicht_core::Roster;
@@ -27,8 +27,6 @@ pub struct Selection {
     pub now_ms: u64,
 }
 
-/// More would make a URL that is too long.
-const MOST_IDS: usize = 8000;
 /// A longer wait is announced.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// An end that is further ahead is more likely a wrong zone or date than a fast clock.

@@ -45,7 +45,7 @@ pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetc
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
 pub use scheduler::take_short_slices;
-pub use tcp::{listen_tcp, since_last_data};
+pub use tcp::{listen_tcp, queued_bytes, since_last_data};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch, Taken, XdpConfig};
 pub use wake::{Waker, wait_readable};
 

@@ -25,6 +25,16 @@ pub fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// What a stream socket has sent, and still holds for its peer.
+pub fn queued_bytes(socket: impl AsFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int` for this request.
+    if unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(bytes as usize)
+}
+
 /// At least how long ago the newest data arrived, whether or not it has been read.
 pub fn since_last_data(socket: impl AsFd) -> io::Result<Duration> {
     let (mut info, mut length) = (MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as _);

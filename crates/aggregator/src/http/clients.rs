@@ -91,7 +91,7 @@ impl Clients {
 
     /// Whether there is memory to keep this much until the client has taken it.
     pub fn hold(&mut self, now: Instant, id: ClientId, bytes: usize, deadline: Option<Instant>) -> bool {
-        // Only a roster is larger than the cap, and its room bounds those.
+        // One that is larger than the cap can still be served.
         let charge = |bytes: usize| if bytes <= SMALL_BYTES { 0 } else { bytes.min(MAX_UNREAD_BYTES / 3) };
         self.change(id, |client| client.unread_bytes = 0);
         let held = charge(bytes) == 0

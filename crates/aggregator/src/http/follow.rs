@@ -5,12 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Response;
-use nordlicht_api::reply::{BlockPage, LogPage, Stock};
-use nordlicht_core::catalogue::SPAN_WINDOWS;
+use nordlicht_api::reply::{BlockPage, LogPage, Stock, UndoneFeeders};
+use nordlicht_core::catalogue::{Miscount, SPAN_WINDOWS};
 use nordlicht_core::message::query::{QueryMessage, Tail};
 use nordlicht_core::{Message, Role};
 use nordlicht_store::Span;
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -19,6 +19,7 @@ use super::admission::QUERIES;
 use super::auth::{Analyst, Viewer};
 use super::readings::has_deleted;
 use super::{Failure, Routes, params};
+use crate::live::debt::is_up;
 
 /// A follower goes on with the other copy, so it waits less for a gateway than an export does.
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(2);
@@ -35,6 +36,18 @@ async fn stock(Viewer { view, .. }: Viewer) -> Result<Json<Stock>, Failure> {
     // Devices may have brought backlogs to the founding.
     let founded = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
     let has_deleted = has_deleted(catalogue, Window(0)..Window::NEVER);
+    let gateways = view.map.with_role(Role::Gateway).map(|(node, _)| node.index);
+    let undone_feeders = catalogue.recalled.miscounts.iter().map(|it| {
+        let next = view.roster.feeders().len() as FeederId;
+        let (is_unknown, lacking) = (it.feeders.contains(&Miscount::EVERY_FEEDER), it.feeders.range(next..));
+        UndoneFeeders {
+            from: it.windows.start.start_ms(),
+            until: it.windows.end.start_ms(),
+            feeders: if is_unknown { vec![next, Miscount::EVERY_FEEDER] } else { lacking.copied().collect() },
+            regions: it.regions.iter().copied().filter(|_| !is_unknown).collect(),
+        }
+    });
+    let time_unsure = view.map.settings.time_unsure.iter();
     Ok(Json(Stock {
         founded_us: catalogue.founded.0,
         time: view.time.ms(),
@@ -44,7 +57,12 @@ async fn stock(Viewer { view, .. }: Viewer) -> Result<Json<Stock>, Failure> {
         restored_until: catalogue.undone().iter().map(|it| it.end.start_ms()).max().unwrap_or(0),
         feeders: view.roster.feeders().len() as u32,
         gateways: view.copies.present().collect(),
+        unheard_gateways: gateways
+            .filter(|it| is_up(&view.map, *it) && !view.copies.is_present(*it))
+            .collect(),
         losses: view.copies.losses(),
+        time_unsure: time_unsure.map(|it| [it.start.start_ms(), it.end.start_ms()]).collect(),
+        undone_feeders: undone_feeders.filter(|it| !it.feeders.is_empty()).collect(),
     }))
 }
 

@@ -15,6 +15,7 @@ mod failure;
 mod follow;
 mod health;
 mod lanes;
+mod listing;
 mod metrics;
 mod nodes;
 mod orders;

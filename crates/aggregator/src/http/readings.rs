@@ -13,7 +13,6 @@ use nordlicht_api::reply::{BlockPage, Reading, ReadingPage, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS};
 use nordlicht_core::message::query::{Origin, QueryMessage};
 use nordlicht_core::ranges::{contains, overlap};
-use nordlicht_core::roster::Listing;
 use nordlicht_core::{Message, Role};
 use nordlicht_store::{Archive, Block, Encoder, RawPage, Row, Span};
 use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, Mode, SeatId, Window};
@@ -161,6 +160,9 @@ async fn readings(
         stale_cause,
         late: listed(true),
         time_unsure: newest.map.settings.is_time_unsure(&page),
+        is_final: copies
+            .catalogue()
+            .is_some_and(|it| feeders.iter().all(|feeder| it.is_final(*feeder, &covered))),
     };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
 }
@@ -228,8 +230,7 @@ async fn roster(caller: Viewer, headers: HeaderMap, query: Query<RosterQuery>) -
     let ids = params::select(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
     let (ids, is_all) = (ids.ids().collect::<BTreeSet<_>>(), query.ids.as_ref().is_none_or(String::is_empty));
     let wanted = |feeder| query.seats != Some(false) && (is_all || ids.contains(&feeder));
-    let roster = Listing(caller.api.roster(wanted).await?);
-    super::query(super::accepts_postcard(&headers), || Ok(roster)).await
+    Ok(super::listing::reply(caller.api.roster(wanted).await?, super::accepts_postcard(&headers)).await)
 }
 
 /// One gateway that may have readings from one of a device's seats.

@@ -7,8 +7,9 @@ use super::{Client, Error, QUICK, list};
 use crate::reply::{BlockPage, LogPage, Stock};
 
 impl Client {
+    /// From the aggregator that hears the most gateways.
     pub fn stock(&self) -> Result<Stock, Error> {
-        self.get_fresh("/v1/stock", QUICK, |_| false)
+        self.get_fresh("/v1/stock", QUICK, |it: &Stock| (it.gateways.is_empty(), it.unheard_gateways.len()))
     }
 
     /// The blocks of `feeders` (all, if empty) that a gateway's log has of the time from `first` on. If the gateway

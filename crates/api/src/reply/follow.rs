@@ -1,10 +1,15 @@
 //! The replies that `nordlicht export --follow` needs.
 
+use std::ops::Range;
+
+use nordlicht_core::catalogue::ARCHIVE;
 use nordlicht_core::message::query::Listing;
+use nordlicht_core::ranges::overlap;
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Loss;
+use super::{FeederPlacement, Loss};
 
 /// Which cluster this is, and which of its readings are to be had.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -19,12 +24,62 @@ pub struct Stock {
     /// Retention has deleted the readings before this time. 0 if it has deleted none.
     pub deleted_until: u64,
     /// The end of the last time that a restore has undone, or 0. Seats may have had other devices before.
+    /// While `time_is_behind`, it may be the largest number, and then falls.
     pub restored_until: u64,
     /// The number of feeders.
     pub feeders: u32,
     /// The gateways that run, and whose disks the coordinators have checked.
     pub gateways: Vec<u16>,
+    /// The other gateways that the coordinators take to be running. Another aggregator may hear them.
+    #[serde(default)]
+    pub unheard_gateways: Vec<u16>,
     pub losses: Vec<Loss>,
+    /// The start and end of each stretch of time whose readings may have the wrong dates.
+    #[serde(default)]
+    pub time_unsure: Vec<[u64; 2]>,
+    #[serde(default)]
+    pub undone_feeders: Vec<UndoneFeeders>,
+}
+
+/// Feeders that the roster lacks, because a restore has undone their enrolment.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UndoneFeeders {
+    /// They may have had readings between these two times.
+    pub from: u64,
+    pub until: u64,
+    /// If no disk is left to tell which there were: the next free number, and 65535 for all after that.
+    pub feeders: Vec<u16>,
+    /// Each of them was in one of these. Empty if that is unknown.
+    pub regions: Vec<u16>,
+}
+
+impl Stock {
+    pub fn is_time_unsure(&self, windows: &Range<Window>) -> bool {
+        self.time_unsure.iter().any(|[from, until]| overlap(&(*from..*until), &ms_of(windows)))
+    }
+
+    /// Whether acked readings of `windows` of any feeder that `is_meant` are lost, or may be.
+    pub fn has_lost(&self, is_meant: impl Fn(FeederId) -> bool, windows: &Range<Window>) -> bool {
+        self.losses.iter().filter(|loss| !loss.contested).any(|loss| {
+            loss.ranges.iter().any(|[from, until]| overlap(&(*from..*until), &ms_of(windows)))
+                && loss.feeders.iter().any(|feeder| is_meant(*feeder))
+        })
+    }
+
+    /// Those of the feeder's `read_from` that can answer. The placement names its pair even while one of the two is
+    /// unheard. Counting against the windows shows whether that one had more.
+    pub fn in_reach(&self, placement: &FeederPlacement) -> Vec<u16> {
+        placement
+            .read_from
+            .iter()
+            .copied()
+            .filter(|it| *it == ARCHIVE || self.gateways.contains(it))
+            .collect()
+    }
+}
+
+fn ms_of(windows: &Range<Window>) -> Range<u64> {
+    windows.start.start_ms()..windows.end.start_ms()
 }
 
 /// A part of the index of one gateway's log.

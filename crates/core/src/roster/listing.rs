@@ -64,11 +64,18 @@ struct Listed {
     feeders: Vec<ListedRoll>,
 }
 
+/// One feeder of a [`Listing`].
 #[derive(Serialize, Deserialize)]
-struct ListedRoll {
+pub struct ListedRoll {
     region: RegionId,
     #[serde(serialize_with = "to_runs", deserialize_with = "from_runs")]
     runs: Arc<SeatTable>,
+}
+
+impl ListedRoll {
+    pub fn of(roll: &Roll) -> Self {
+        Self { region: roll.region, runs: roll.table().cloned().unwrap_or_default() }
+    }
 }
 
 fn to_runs<S: Serializer>(table: &SeatTable, serializer: S) -> Result<S::Ok, S::Error> {
@@ -81,9 +88,7 @@ fn from_runs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<SeatTable
 
 impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let list =
-            |roll: &Roll| ListedRoll { region: roll.region, runs: roll.table().cloned().unwrap_or_default() };
-        Listed { version: self.0.version, feeders: self.0.feeders().iter().map(list).collect() }
+        Listed { version: self.0.version, feeders: self.0.feeders().iter().map(ListedRoll::of).collect() }
             .serialize(serializer)
     }
 }

@@ -54,6 +54,12 @@ impl Choice {
         self.region.iter().find(is_empty).map_or(Ok(()), |region| bail!("no feeder is in region {region}"))
     }
 
+    /// Whether it may have chosen a feeder that the roster lacks, and that was in one of these `regions`, if any are known.
+    pub fn may_include(&self, feeder: FeederId, regions: &[RegionId]) -> bool {
+        (self.region.is_empty() || regions.is_empty() || self.region.iter().any(|it| regions.contains(it)))
+            && (self.feeder.is_empty() || self.feeder.contains(&feeder))
+    }
+
     /// Sorted.
     pub fn members(&self, scope: Scope, roster: &Roster) -> Vec<Member> {
         let feeders = (0..=FeederId::MAX).zip(roster.feeders().iter().map(|roll| roll.region));

@@ -6,22 +6,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nordlicht_api::client::{Client, Error, Scope};
-use nordlicht_api::reply::Stock;
+use nordlicht_api::reply::{Stock, UndoneFeeders};
 use nordlicht_core::catalogue::settled_before;
-use nordlicht_core::ranges::overlap;
 use nordlicht_core::{Roster, lock};
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use super::choice::{Choice, Member};
-use crate::retry::{Doubt, retry};
+use super::gaps::{Cause, Gaps};
+use crate::retry::Doubt;
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A failover takes less, and is not worth a word.
 const QUIET_FOR: Duration = Duration::from_secs(10);
 const REMIND_EVERY: Duration = Duration::from_secs(60);
-/// More would make a URL that is too long.
-pub const MOST_IDS: usize = 8000;
 
 /// Clones share what they have learnt.
 #[derive(Clone)]
@@ -36,7 +34,7 @@ pub struct Cluster {
 /// The cluster at one moment.
 #[derive(Clone)]
 pub struct Look {
-    pub stock: Stock,
+    pub stock: Arc<Stock>,
     /// Without seats.
     roster: Arc<Roster>,
     pub members: Arc<[Member]>,
@@ -44,7 +42,7 @@ pub struct Look {
 
 impl Cluster {
     pub fn reach(client: Client, scope: Scope, choice: Choice) -> Result<Self> {
-        let (stock, roster) = retry(|_| match client.stock() {
+        let (stock, roster) = persist(|| match client.stock() {
             Err(Error::Refused { status: 404, .. }) => {
                 anyhow::bail!("the cluster runs a release that can't be followed; upgrade it")
             }
@@ -59,11 +57,11 @@ impl Cluster {
     }
 
     pub fn try_look(&self) -> Result<Look> {
-        let stock = self.client.stock()?;
+        let stock = Arc::new(self.client.stock()?);
         ensure!(stock.founded_us == self.founded_us, "another cluster answers at {} now", self.client.url());
         let is_current = |last: &Look| {
             last.roster.feeders().len() >= stock.feeders as usize
-                && last.stock.restored_until >= stock.restored_until
+                && last.stock.restored_until == stock.restored_until
         };
         if let Some(last) = lock(&self.last).clone().filter(is_current) {
             return Ok(Look { stock, ..last });
@@ -73,6 +71,18 @@ impl Cluster {
         ensure!(!is_behind, Doubt("an aggregator has yet to hear of new feeders".into()));
         let members = self.choice.members(self.scope, &roster).into();
         Ok(lock(&self.last).insert(Look { stock, roster, members }).clone())
+    }
+
+    /// A follower closes these `spans` for the roster's feeders only, and no window tells of any other.
+    pub fn name_undone_feeders(&self, look: &Look, spans: Range<Span>, gaps: &mut Gaps) {
+        for UndoneFeeders { from, until, feeders, regions } in &look.stock.undone_feeders {
+            let start = spans.start.windows().start.max(Window::of_ms(*from));
+            let windows = start..spans.end.windows().start.min(Window::of_ms(*until));
+            if self.scope == Scope::Feeders && !windows.is_empty() {
+                let chosen = feeders.iter().filter(|it| self.choice.may_include(**it, regions));
+                chosen.for_each(|feeder| gaps.add(Cause::Undone, *feeder, windows.clone()));
+            }
+        }
     }
 }
 
@@ -91,17 +101,8 @@ impl Look {
         Span::of(settled_before(Window::of_ms(self.stock.time)))
     }
 
-    /// Whether acked readings of `windows` of any feeder that `is_meant` are lost, or may be.
-    pub fn has_lost(&self, is_meant: impl Fn(FeederId) -> bool, windows: &Range<Window>) -> bool {
-        let time = windows.start.start_ms()..windows.end.start_ms();
-        self.stock.losses.iter().filter(|loss| !loss.contested).any(|loss| {
-            loss.ranges.iter().any(|[from, until]| overlap(&(*from..*until), &time))
-                && loss.feeders.iter().any(|feeder| is_meant(*feeder))
-        })
-    }
-
     pub fn region_has_lost(&self, region: RegionId, windows: &Range<Window>) -> bool {
-        self.has_lost(|feeder| self.region_of(feeder) == Some(region), windows)
+        self.stock.has_lost(|feeder| self.region_of(feeder) == Some(region), windows)
     }
 
     /// A follower has forgotten what it delivered before `closed`, so it could not tell a new reading of that time.

@@ -33,6 +33,9 @@ pub struct Cursor {
     pub last_file: String,
     /// Of readings: how much of each of the spool's logs has been delivered.
     pub spooled: [LogMark; 2],
+    /// The same for the log of old readings. A cursor of 0.6.0 lacks it, and so does that cursor's checksum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spooled_old: Option<LogMark>,
     /// Of windows: how much of which journal of revisions counts.
     pub journal: JournalMark,
     /// Of all the rest.
@@ -48,7 +51,7 @@ pub struct JournalMark {
 
 impl Cursor {
     pub fn new(founded_us: u64, subject: String, destination: Destination, from: u64) -> Self {
-        let (files, last_file, spooled, journal, checksum) = Default::default();
+        let (files, last_file, spooled, spooled_old, journal, checksum) = Default::default();
         let (format, whole_until) = (FORMAT, from);
         Self {
             format,
@@ -60,9 +63,19 @@ impl Cursor {
             files,
             last_file,
             spooled,
+            spooled_old,
             journal,
             checksum,
         }
+    }
+
+    /// In the order of the spool's logs.
+    pub fn marks(&self) -> [LogMark; 3] {
+        [self.spooled[0], self.spooled[1], self.spooled_old.unwrap_or_default()]
+    }
+
+    pub fn set_marks(&mut self, [recent, late, old]: [LogMark; 3]) {
+        (self.spooled, self.spooled_old) = ([recent, late], Some(old));
     }
 
     pub fn first_window(&self) -> Window {

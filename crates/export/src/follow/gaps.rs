@@ -19,6 +19,7 @@ pub enum Cause {
     Expired,
     Lost,
     Undone,
+    Unchecked,
 }
 
 impl Cause {
@@ -27,6 +28,7 @@ impl Cause {
             Self::Expired => ("expired", "retention had deleted that time before the follower came to it"),
             Self::Lost => ("lost", "the cluster has lost readings of that time, or may have"),
             Self::Undone => ("undone", "a restore has undone that time, or the enrolment of some devices"),
+            Self::Unchecked => ("unchecked", "no window is left to count that time's readings against"),
         }
     }
 }

@@ -1,12 +1,17 @@
 //! Records as lines of JSON on standard output.
 
-use std::fs::File;
-use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::fs::{File, FileType};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
+use std::os::unix::net::UnixStream;
+use std::sync::Mutex;
 
+use anyhow::{Result, ensure};
 use nix::libc::PIPE_BUF;
 use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::socket::{SockType, getsockopt, sockopt};
+use nordlicht_core::lock;
 
 use crate::caveats::Caveats;
 use crate::csv::Clock;
@@ -14,11 +19,27 @@ use crate::table::{Getter, Table};
 
 const LOOK_AGAIN_MS: u16 = 5;
 
-pub struct Lines(File);
+pub struct Lines {
+    /// One thread writes at a time, so that a write which fails is the last in the file.
+    out: Mutex<File>,
+    kind: FileType,
+}
 
 impl Lines {
-    pub fn to_stdout() -> io::Result<Self> {
-        Ok(Self(io::stdout().as_fd().try_clone_to_owned()?.into()))
+    pub fn to_stdout() -> Result<Self> {
+        Self::to(io::stdout().as_fd().try_clone_to_owned()?)
+    }
+
+    fn to(out: OwnedFd) -> Result<Self> {
+        let out = File::from(out);
+        let kind = out.metadata()?.file_type();
+        ensure!(
+            !kind.is_socket()
+                || UnixStream::from(OwnedFd::from(out.try_clone()?)).local_addr().is_ok()
+                    && getsockopt(&out, sockopt::SockType)? == SockType::Stream,
+            "standard output is a socket that can't tell whether its reader has taken the lines. Give a pipe or a file"
+        );
+        Ok(Self { out: Mutex::new(out), kind })
     }
 
     /// A pipe takes a small write whole or not at all, so a follower that is killed leaves no half line.
@@ -28,25 +49,47 @@ impl Lines {
             let whole = text.len();
             encode(table, record, caveats, &mut clock, &mut text)?;
             if text.len() > PIPE_BUF {
-                (&self.0).write_all(&text[..whole])?;
+                self.put(&text[..whole])?;
                 text.drain(..whole);
             }
         }
-        (&self.0).write_all(&text)
+        self.put(&text)
     }
 
-    /// Returns once the lines are on a disk, or their reader has taken them. What is left in a pipe dies with its reader.
+    /// A full disk may take only a part of the `lines`, which is then taken back.
+    fn put(&self, lines: &[u8]) -> io::Result<()> {
+        let mut out = lock(&self.out);
+        let taken = out.write(lines)?;
+        if taken < lines.len() && self.kind.is_file() {
+            let start = out.seek(SeekFrom::Current(-(taken as i64)))?;
+            return out.set_len(start).and(Err(ErrorKind::StorageFull.into()));
+        }
+        out.write_all(&lines[taken..])
+    }
+
+    /// Returns once the lines are on a disk, or their reader has taken them. What is left unread dies with the reader.
     pub fn settle(&self) -> io::Result<()> {
-        let kind = self.0.metadata()?.file_type();
-        while kind.is_fifo() && rustix::io::ioctl_fionread(&self.0)? > 0 {
+        let out = lock(&self.out);
+        while self.has_unread(&out)? {
             // Without events to wait for, it wakes only if the reader has gone.
-            let has_gone =
-                poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::empty())], LOOK_AGAIN_MS) == Ok(1);
-            if has_gone && rustix::io::ioctl_fionread(&self.0)? > 0 {
+            let has_gone = poll(&mut [PollFd::new(out.as_fd(), PollFlags::empty())], LOOK_AGAIN_MS) == Ok(1);
+            if has_gone && self.has_unread(&out)? {
                 return Err(ErrorKind::BrokenPipe.into());
             }
         }
-        if kind.is_file() { self.0.sync_data() } else { Ok(()) }
+        if self.kind.is_file() { out.sync_data() } else { Ok(()) }
+    }
+
+    fn has_unread(&self, out: &File) -> io::Result<bool> {
+        if !self.kind.is_socket() {
+            return Ok(self.kind.is_fifo() && rustix::io::ioctl_fionread(out)? > 0);
+        }
+        let queued = nordlicht_runtime::queued_bytes(out)?;
+        // A reader that goes with lines unread leaves an error here, before the queue is emptied.
+        match getsockopt(out, sockopt::SocketError)? {
+            0 => Ok(queued > 0),
+            error => Err(io::Error::from_raw_os_error(error)),
+        }
     }
 }
 
@@ -92,5 +135,32 @@ fn word(word: Option<&str>, out: &mut Vec<u8>) {
     match word {
         Some(word) => ["\"", word, "\""].iter().for_each(|part| out.extend_from_slice(part.as_bytes())),
         None => out.extend_from_slice(b"null"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn lines_in_a_socket_are_settled_only_if_the_reader_has_taken_them_all() {
+        let is_settled = |read: usize| {
+            let (mut reader, writer) = UnixStream::pair().unwrap();
+            let lines = Lines::to(writer.into()).unwrap();
+            lines.put(b"{}\n{}\n").unwrap();
+            reader.read_exact(&mut vec![0; read]).unwrap();
+            std::thread::spawn(move || drop(reader));
+            lines.settle().is_ok()
+        };
+        assert_eq!([0, 3, 6].map(is_settled), [false, false, true]);
+    }
+
+    #[test]
+    fn a_socket_to_another_machine_is_refused() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(Lines::to(TcpStream::connect(listener.local_addr().unwrap()).unwrap().into()).is_err());
     }
 }

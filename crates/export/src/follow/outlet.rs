@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::cursor::{self, Cursor};
 use super::gaps::{self, Cause, Gaps};
 use super::lines::Lines;
+use crate::caveats::Caveats;
 use crate::parquet::Layout;
 use crate::signals::Fatal;
 use crate::table::Table;
@@ -57,7 +58,7 @@ impl Destination {
 /// Some rows, with their column `caveats`, and what had to be left out.
 pub struct Group<T> {
     pub rows: Vec<T>,
-    pub caveats: Option<&'static str>,
+    pub caveats: Caveats,
     pub gaps: Gaps,
 }
 
@@ -79,6 +80,9 @@ impl Outlet {
             Destination::Files => folder.join(CURSOR_FOLDER),
             Destination::Lines => folder.to_owned(),
         };
+        if new.destination == Destination::Lines {
+            Lines::to_stdout()?;
+        }
         if !cursor_folder.join(cursor::NAME).exists() {
             require_empty(folder, &cursor_folder)?;
             may_begin()?;
@@ -153,7 +157,9 @@ impl Outlet {
             Destination::Lines => {
                 let (lines, failure) =
                     (Lines::to_stdout()?, "stopped, with nothing lost: cannot write to the pipe");
-                in_threads(parts, rows_of, |it| lines.write(table, &it.rows, it.caveats).context(failure))?;
+                in_threads(parts, rows_of, |it| {
+                    lines.write(table, &it.rows, it.caveats.words().as_deref()).context(failure)
+                })?;
                 lines.settle().context(failure)?;
             }
             Destination::Files if parts.is_empty() => {}
@@ -195,7 +201,7 @@ impl Outlet {
         let file = Mutex::new(file.with_context(|| self.failure())?);
         in_threads(parts, rows_of, |Group { rows, caveats, .. }| {
             count.fetch_add(rows.len(), Relaxed);
-            let group = layout.encode(table, rows, *caveats)?;
+            let group = layout.encode(table, rows, caveats.words().as_deref())?;
             group.append_to(&mut lock(&file)).with_context(|| self.failure())
         })?;
         let finish = || {
@@ -267,10 +273,10 @@ fn in_threads<T, P: Sync>(
 ) -> Result<()> {
     let next = AtomicUsize::new(0);
     let work = || {
-        let mut group = Group { rows: Vec::new(), caveats: None, gaps: Gaps::default() };
+        let mut group = Group { rows: Vec::new(), caveats: Caveats::default(), gaps: Gaps::default() };
         while let Some(part) = parts.get(next.fetch_add(1, Relaxed)) {
             group.rows.clear();
-            group.caveats = None;
+            group.caveats = Caveats::default();
             rows_of(part, &mut group)?;
             if !group.rows.is_empty() {
                 write(&group)?;

@@ -27,8 +27,29 @@ pub struct Published {
     pub gaps: Vec<Gap>,
 }
 
-fn extent(aggregate: &Aggregate) -> Range<Window> {
+pub fn extent(aggregate: &Aggregate) -> Range<Window> {
     aggregate.window()..Window::of_ms(aggregate.window_end)
+}
+
+/// The readings that some blocks have of each feeder's windows. The blocks share no reading.
+pub struct Count(BTreeMap<(FeederId, Window), u64>);
+
+impl Count {
+    pub fn of<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Self {
+        let mut found = BTreeMap::<_, u64>::new();
+        for block in blocks {
+            for plane in block.planes() {
+                *found.entry((block.feeder(), plane.window)).or_default() += u64::from(plane.totals.readings);
+            }
+        }
+        Self(found)
+    }
+
+    /// How many more a feeder's published window counts, at any step.
+    pub fn lack_of(&self, published: &Aggregate) -> u64 {
+        let (feeder, Range { start, end }) = (published.id, extent(published));
+        published.revision.saturating_sub(self.0.range((feeder, start)..(feeder, end)).map(|it| it.1).sum())
+    }
 }
 
 impl Published {
@@ -87,17 +108,8 @@ impl Published {
     }
 
     pub fn missing(&self, blocks: &[Block]) -> Option<Missing> {
-        let mut found = BTreeMap::<_, u64>::new();
-        for block in blocks {
-            for plane in block.planes() {
-                *found.entry((block.feeder(), plane.window)).or_default() += u64::from(plane.totals.readings);
-            }
-        }
-        let lack = |it: &Aggregate| {
-            let Range { start, end } = extent(it);
-            let stored = found.range((it.id, start)..(it.id, end)).map(|(_, count)| count).sum();
-            Missing { readings: it.revision.saturating_sub(stored), last: (start, it.id) }
-        };
+        let count = Count::of(blocks);
+        let lack = |it: &Aggregate| Missing { readings: count.lack_of(it), last: (it.window(), it.id) };
         let both =
             |a: Missing, b: Missing| Missing { readings: a.readings + b.readings, last: a.last.max(b.last) };
         self.aggregates.iter().map(lack).filter(|missing| missing.readings > 0).reduce(both)

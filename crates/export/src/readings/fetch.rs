@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Scope};
-use nordlicht_api::reply::{Aggregate, BlockPage, Gap, Step};
+use nordlicht_api::reply::{Aggregate, BlockPage, Gap, Placements, Step};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_store::{Block, Union};
 use nordlicht_wire::{FeederId, Window};
@@ -76,9 +76,22 @@ pub fn part(
     })
 }
 
+/// Each `read_from` has only gateways that can answer, unless the feeder has none.
+pub fn placements_in_reach(client: &Client, windows: &Range<Window>) -> Result<Placements> {
+    let (stock, mut placements) = (client.stock()?, client.placement_of(windows)?);
+    for placement in &mut placements.feeders {
+        // With nobody to ask, the owner gives an error, and not an empty answer.
+        let in_reach = stock.in_reach(placement);
+        if !in_reach.is_empty() {
+            placement.read_from = in_reach;
+        }
+    }
+    Ok(placements)
+}
+
 /// The gateways that have the feeders' readings of these windows between them.
 fn holders(client: &Client, feeders: &[FeederId], windows: &Range<Window>) -> Result<BTreeSet<u16>> {
-    let placements = client.placement_of(windows)?.feeders;
+    let placements = placements_in_reach(client, windows)?.feeders;
     let named = feeders.iter().filter_map(|&feeder| placements.get(usize::from(feeder)));
     Ok(named.flat_map(|placement| placement.read_from.iter().copied()).collect())
 }

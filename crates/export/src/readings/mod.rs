@@ -1,6 +1,6 @@
 //! Exporting readings. The gateways' blocks come through an aggregator unchanged, and are decoded here.
 
-mod check;
+pub mod check;
 pub mod fetch;
 mod plan;
 
@@ -135,7 +135,7 @@ pub fn export(
 /// has started since a loss never counted what is gone.
 fn holders(client: &Client, selection: &Selection) -> Result<(Placements, Option<String>)> {
     retry(|_| {
-        let placements = client.placement_of(&selection.windows)?;
+        let placements = fetch::placements_in_reach(client, &selection.windows)?;
         let is_wanted = |feeder: &&FeederId| selection.feeders.binary_search(feeder).is_ok();
         let lacking = Vec::from_iter(placements.lacking.iter().filter(is_wanted));
         let lack = lacking.first().map(|first| {

@@ -22,6 +22,8 @@ pub enum Cause {
     Roster,
     /// Devices may still deliver readings.
     NotFinal,
+    /// A loss nearby in its region keeps the feeder's windows from ever being counted, or from becoming final.
+    Unchecked,
 }
 
 impl Cause {
@@ -36,11 +38,11 @@ impl Cause {
 
     /// Whether waiting would not help.
     pub fn is_lasting(self) -> bool {
-        self <= Self::Deleted
+        matches!(self, Self::Lost | Self::Deleted | Self::Unchecked)
     }
 
     pub fn name(self) -> &'static str {
-        ["lost", "deleted", "out_of_reach", "roster", "not_final"][self as usize]
+        ["lost", "deleted", "out_of_reach", "roster", "not_final", "unchecked"][self as usize]
     }
 
     pub fn caveat(self) -> Caveat {
@@ -49,6 +51,7 @@ impl Cause {
             Self::Deleted => Caveat::Deleted,
             Self::Roster => Caveat::DeviceUnsure,
             Self::NotFinal => Caveat::NotFinal,
+            Self::Unchecked => Caveat::Unchecked,
         }
     }
 }

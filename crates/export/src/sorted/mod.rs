@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::Roster;
-use nordlicht_core::catalogue::ARCHIVE;
 use nordlicht_core::roster::Term;
 use nordlicht_store::{Block, Row};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, WINDOW_MS, Window};
@@ -157,11 +156,9 @@ impl Part<'_> {
         let mut sources = BTreeMap::<_, Vec<_>>::new();
         for &feeder in self.feeders {
             let placement = published.placements.feeders.get(usize::from(feeder));
-            let holders = placement.into_iter().flat_map(|placement| &placement.read_from);
-            holders.for_each(|gateway| sources.entry(*gateway).or_default().push(feeder));
+            let holders = placement.into_iter().flat_map(|placement| published.stock.in_reach(placement));
+            holders.for_each(|gateway| sources.entry(gateway).or_default().push(feeder));
         }
-        // An owner is named even while it is down. The counts then show what only it has.
-        sources.retain(|gateway, _| *gateway == ARCHIVE || published.stock.gateways.contains(gateway));
         if is_thorough {
             sources.extend(published.stock.gateways.iter().map(|gateway| (*gateway, self.feeders.to_vec())));
         }
@@ -176,8 +173,7 @@ pub fn no_room() -> String {
 impl Checked {
     pub fn mark(&self, caveats: &Caveats) {
         self.flaws.iter().for_each(|flaw| caveats.mark(flaw.cause.caveat()));
-        if self.minutes.iter().any(|minute| minute.time_unsure) {
-            caveats.mark(Caveat::TimeUnsure);
-        }
+        caveats.mark_if(self.minutes.iter().any(|minute| minute.late), Caveat::Late);
+        caveats.mark_if(self.minutes.iter().any(|minute| minute.time_unsure), Caveat::TimeUnsure);
     }
 }

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use nordlicht_api::reply::{Aggregate, Gap, GapCause, Placements, Stock};
+use nordlicht_api::reply::{Aggregate, Gap, GapCause, Placements, StaleCause, Stock};
 use nordlicht_core::Roster;
 use nordlicht_store::Row;
 use nordlicht_wire::Window;
 
 use super::flaws::{Cause, Flaw, join};
-use super::{HOUR, MINUTE, Part};
+use super::{CLOSED_WITHIN, HOUR, MINUTE, Part};
 
 const MINUTES: usize = (HOUR / MINUTE) as usize;
 
@@ -73,22 +73,33 @@ impl<'a> Tally<'a> {
             lost.retain(|[from, to]| *from < end.start_ms() && start.start_ms() < *to);
             // No window shows what went out of reach before it was counted.
             let is_doubted = lost.is_empty() && published.placements.lacking.contains(&feeder);
+            let is_of_region = |other| roster.roll(other).is_some_and(|it| it.region == region);
+            let around = start.minus(CLOSED_WITHIN)..end.plus(CLOSED_WITHIN);
+            let is_near_loss = !is_doubted && published.stock.has_lost(is_of_region, &around);
             for (start, (found, minute)) in starts.zip(self.found[place].iter().zip(minutes[place])) {
                 let windows = Window(start)..Window(start + MINUTE);
                 let overlaps = |from, to| from < windows.end.start_ms() && windows.start.start_ms() < to;
+                let is_stuck =
+                    is_near_loss && windows.end.plus(CLOSED_WITHIN).start_ms() < published.stock.time;
+                // What only waits for a count or for finality would wait for good.
+                let awaited = |cause| if is_stuck { Cause::Unchecked } else { cause };
                 let gap =
                     published.gaps.iter().filter(|gap| gap.region == region && overlaps(gap.from, gap.to));
                 let of_gap = gap.filter_map(|gap| match gap.cause {
                     GapCause::Off => None,
                     GapCause::Deleted => Some(Cause::Deleted),
-                    GapCause::Unknown => Some(Cause::OutOfReach),
+                    GapCause::Unknown => Some(awaited(Cause::OutOfReach)),
+                });
+                let of_minute = minute.and_then(|it| match it.stale_cause {
+                    None | Some(StaleCause::NotCounted) => Cause::of(it).map(awaited),
+                    Some(_) => Cause::of(it),
                 });
                 let (counted, watt_eighths) = minute.map_or((0, 0), |it| (it.revision, it.watt_eighths));
                 let readings = counted.saturating_sub(found.readings);
                 let is_final = minute.is_some_and(|it| it.is_final);
                 let differs = (counted, watt_eighths) != (found.readings, found.watt_eighths);
                 // A minute that is not final may have grown since it was read.
-                let is_wrong = readings > 0 || differs && (is_final || minute.is_none());
+                let is_wrong = readings > 0 || differs && (is_final || minute.is_none() && !is_stuck);
                 let short = if windows.start.start_ms() < published.stock.deleted_until {
                     Cause::Deleted
                 } else {
@@ -99,7 +110,7 @@ impl<'a> Tally<'a> {
                 let is_undone = published.placements.undone_regions.contains(&region);
                 let causes = [
                     (is_lost && (is_wrong || !is_final)).then_some(Cause::Lost),
-                    minute.and_then(Cause::of),
+                    of_minute,
                     (is_wrong || is_doubted && !is_final).then_some(short),
                     (found.is_unattributed || is_undone).then_some(Cause::Roster),
                 ];
@@ -114,7 +125,7 @@ impl<'a> Tally<'a> {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_api::reply::{Loss, StaleCause, Step};
+    use nordlicht_api::reply::{Loss, Step};
 
     use super::*;
     use crate::testing::kept;
@@ -154,6 +165,21 @@ mod tests {
         };
         assert_eq!(flaws(&[300], stale(StaleCause::Lost)), [(1, 2, Cause::Lost, 1)]);
         assert_eq!(flaws(&[], stale(StaleCause::CopiesAway)), [(1, 2, Cause::OutOfReach, 0)]);
+    }
+
+    #[test]
+    fn beside_a_loss_an_old_minute_is_not_waited_for_unless_readings_are_lacking() {
+        let loss = r#"{"at": 0, "feeders": [2], "from": 0, "until": 130000, "ranges": [[0, 130000]]}"#;
+        let beside = |time| {
+            move |it: &mut Published| {
+                (it.stock.time, it.stock.losses) = (time, vec![serde_json::from_str(loss).unwrap()]);
+                (it.minutes[1].is_final, it.minutes[1].stale) = (false, true);
+                (it.minutes[1].stale_cause, it.minutes[2].is_final) = (Some(StaleCause::NotCounted), false);
+            }
+        };
+        assert_eq!(flaws(&[], beside(3_600_000)), [(1, 3, Cause::Unchecked, 0)]);
+        assert_eq!(flaws(&[300], beside(3_600_000))[0], (1, 2, Cause::OutOfReach, 1));
+        assert_eq!(flaws(&[], beside(600_000)), [(1, 2, Cause::OutOfReach, 0), (2, 3, Cause::NotFinal, 0)]);
     }
 
     #[test]

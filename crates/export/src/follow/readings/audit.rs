@@ -11,7 +11,7 @@ use nordlicht_api::moment;
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, Window};
 
-use super::check::{Key, check};
+use super::check::{Key, SPANS_IN_A_MINUTE, check};
 use super::expected::Evidence;
 use super::spool::Spool;
 use crate::follow::cluster::{Cluster, Look, Wait, persist};
@@ -61,15 +61,17 @@ fn explain(evidence: Evidence) -> String {
 impl Audit {
     /// Returns whether more is due.
     fn step(&mut self, cluster: &Cluster, spool: &Spool) -> Result<bool> {
-        let (look, mut expired) = (cluster.try_look()?, Gaps::default());
+        let (look, mut gaps) = (cluster.try_look()?, Gaps::default());
         if self.next > self.first {
             look.require_time_after(self.next)?;
         }
-        self.give_up_deleted(&look, &mut expired);
-        spool.close_before(self.first_open(), expired);
+        self.give_up_deleted(&look, &mut gaps);
+        self.give_up_undone(&look, &mut gaps);
+        spool.close_before(self.first_open(), gaps);
         let (new, end) = self.to_check(&look);
         for keys in [new, self.turn_to_retry()] {
-            let outcome = check(cluster, spool, &look, &keys)?;
+            let mut outcome = check(cluster, spool, &look, &keys)?;
+            cluster.name_undone_feeders(&look, self.next..end, &mut outcome.gaps);
             self.on_checked(&keys, outcome.open);
             self.next = end;
             spool.close_before(self.first_open(), outcome.gaps);
@@ -95,10 +97,22 @@ impl Audit {
         self.next = next.max(kept);
     }
 
-    /// The next keys, and the span after them.
+    /// No window will ever tell of a feeder that has left the roster.
+    fn give_up_undone(&mut self, look: &Look, gaps: &mut Gaps) {
+        self.open.retain(|span, feeders| {
+            for (feeder, _) in feeders.extract_if(.., |(feeder, _)| look.region_of(*feeder).is_none()) {
+                gaps.add(Cause::Undone, feeder, span.windows());
+            }
+            !feeders.is_empty()
+        });
+    }
+
+    /// The next keys, and the span after them. Old readings are counted by the minute, so it splits none that has settled.
     fn to_check(&self, look: &Look) -> (BTreeSet<Key>, Span) {
         let spans = ((KEYS_AT_ONCE / look.members.len().max(1)) as u64).clamp(1, SPANS_AT_ONCE);
-        let end = Span(self.next.0 + spans).min(look.settled()).max(self.next);
+        let end = Span((self.next.0 + spans).next_multiple_of(SPANS_IN_A_MINUTE))
+            .min(look.settled())
+            .max(self.next);
         let keys =
             (self.next.0..end.0).flat_map(|span| look.members.iter().map(move |it| (Span(span), it.0)));
         (keys.collect(), end)

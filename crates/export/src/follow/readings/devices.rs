@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
+use nordlicht_api::client::MOST_IDS;
+use nordlicht_api::reply::Stock;
 use nordlicht_core::lock;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Block;
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Window};
 
 use crate::caveats::Caveat;
-use crate::follow::cluster::{Cluster, MOST_IDS, persist};
+use crate::follow::cluster::{Cluster, persist};
 use crate::follow::gaps::Cause;
 use crate::follow::outlet::Group;
 use crate::retry::Doubt;
@@ -62,19 +64,18 @@ impl Devices {
         &self,
         (blocks, is_late): (&[Block], bool),
         first: Window,
-        now: Window,
+        stock: &Stock,
         group: &mut Group<Reading>,
     ) -> Result<()> {
         let mut rows = Vec::new();
-        for (block, known) in blocks.iter().zip(self.feeders_of(blocks, now)?) {
+        for (block, known) in blocks.iter().zip(self.feeders_of(blocks, Window::of_ms(stock.time))?) {
             let (feeder, region) = (block.feeder(), known.region);
             rows.clear();
             block.rows(&mut rows)?;
+            group.caveats.mark_if(stock.is_time_unsure(&block.windows()), Caveat::TimeUnsure);
             for &row in rows.iter().filter(|row| row.window >= first) {
                 let Some(&(device, since)) = known.seats.get(row.seat as usize) else { continue };
-                if row.window < since {
-                    group.caveats = Some(Caveat::DeviceUnsure.word());
-                }
+                group.caveats.mark_if(row.window < since, Caveat::DeviceUnsure);
                 group.rows.push(Reading { row, device, feeder, region, is_late });
             }
             if block.seats() as usize > known.seats.len() {
@@ -91,8 +92,13 @@ impl Devices {
             feeders.get(&block.feeder()).is_none_or(|it| it.seats.len() < block.seats() as usize)
         };
         persist(|| {
-            let short =
+            let mut short =
                 BTreeSet::from_iter(blocks.iter().filter(|it| is_short(feeders, it)).map(Block::feeder));
+            if !short.is_empty() {
+                // A restore may have undone a whole feeder.
+                let enrolled = self.cluster.client.stock()?.feeders;
+                short.retain(|feeder| u32::from(*feeder) < enrolled);
+            }
             for short in Vec::from_iter(short).chunks(MOST_IDS) {
                 let roster = self.cluster.client.roster(short)?;
                 feeders.extend(

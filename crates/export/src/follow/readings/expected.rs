@@ -17,7 +17,7 @@ pub enum Evidence {
     Final,
     /// The window has every reading that was acked before it was asked for.
     Whole,
-    /// There will never be a window, so only the catalogue can say who has the readings.
+    /// There will never be a window of 200 ms, so only its minute can count it.
     Uncounted,
     /// A restore has undone that time. The doubt may never end.
     Undone,
@@ -25,8 +25,30 @@ pub enum Evidence {
     Unknown,
 }
 
+impl Evidence {
+    pub fn of(window: &Aggregate) -> Self {
+        match window.stale_cause {
+            _ if window.is_final && !window.stale => Self::Final,
+            _ if !window.stale => Self::Whole,
+            Some(StaleCause::Restore) => Self::Undone,
+            cause => Self::Stale(cause),
+        }
+    }
+
+    /// If its region `has_lost` readings of that time, an aggregator that has missed the time never counts it.
+    pub fn of_gap(gap: &Gap, has_lost: bool) -> Self {
+        match gap.cause {
+            GapCause::Off => Self::Final,
+            GapCause::Unknown if !has_lost => Self::Unknown,
+            GapCause::Unknown | GapCause::Deleted => Self::Uncounted,
+        }
+    }
+}
+
 pub struct Expected {
     windows: [(Sums, Evidence); WINDOWS],
+    /// Where the windows are [`Evidence::Uncounted`]: the minute that counts all that is kept of its time.
+    pub minute: Option<Aggregate>,
     pub has_late: bool,
 }
 
@@ -36,33 +58,31 @@ fn place(window: Window) -> usize {
 
 impl Default for Expected {
     fn default() -> Self {
-        Self { windows: [(Sums::default(), Evidence::Unknown); WINDOWS], has_late: false }
+        Self { windows: [(Sums::default(), Evidence::Unknown); WINDOWS], minute: None, has_late: false }
     }
 }
 
 impl Expected {
     pub fn add(&mut self, window: &Aggregate) {
-        let evidence = match window.stale_cause {
-            _ if window.is_final && !window.stale => Evidence::Final,
-            _ if !window.stale => Evidence::Whole,
-            Some(StaleCause::Restore) => Evidence::Undone,
-            cause => Evidence::Stale(cause),
-        };
         let sums = (window.revision, window.watt_eighths, window.frequency_sum_mhz);
-        self.windows[place(window.window())] = (sums, evidence);
+        self.windows[place(window.window())] = (sums, Evidence::of(window));
         self.has_late |= window.late;
     }
 
-    /// If its region `has_lost` readings of the span, an aggregator that has missed that time never counts it.
     pub fn add_gap(&mut self, span: Span, gap: &Gap, has_lost: bool) {
-        let evidence = match gap.cause {
-            GapCause::Off => Evidence::Final,
-            GapCause::Unknown if !has_lost => Evidence::Unknown,
-            GapCause::Unknown | GapCause::Deleted => Evidence::Uncounted,
-        };
+        let evidence = Evidence::of_gap(gap, has_lost);
         let within = span.windows();
         for window in Window::of_ms(gap.from).max(within.start).0..Window::of_ms(gap.to).min(within.end).0 {
             self.windows[place(Window(window))] = (Sums::default(), evidence);
+        }
+    }
+
+    /// The span is [`Evidence::Uncounted`], and this is known of its minute.
+    pub fn add_minute(&mut self, minute: Option<Aggregate>, evidence: Evidence) {
+        self.minute = minute.filter(|_| evidence <= Evidence::Whole);
+        for (_, own) in self.windows.iter_mut().filter(|it| it.1 == Evidence::Uncounted) {
+            // A minute that was off leaves nothing to count.
+            *own = if self.minute.is_some() { Evidence::Uncounted } else { evidence };
         }
     }
 

@@ -35,11 +35,12 @@ pub fn follow(cluster: Cluster, mut outlet: Outlet) -> Result<()> {
     if outlet.cursor().has_closed_any() {
         look.require_time_after(outlet.cursor().first_open())?;
     }
-    let [counted, late] = ["readings", "late"].map(|name| RealDisk::open(&outlet.cursor_folder().join(name)));
-    let spool = Spool::open([Arc::new(counted?), Arc::new(late?)], outlet.cursor(), outlet.failure());
+    let [recent, late, old] = spool::FOLDERS.map(|name| RealDisk::open(&outlet.cursor_folder().join(name)));
+    let spool =
+        Spool::open([Arc::new(recent?), Arc::new(late?), Arc::new(old?)], outlet.cursor(), outlet.failure());
     let folder = outlet.cursor_folder().display().to_string();
     let spool = Arc::new(spool.with_context(|| format!("cannot go on with the cursor in {folder}"))?);
-    spool.note(&look.stock);
+    spool.note(look.stock);
 
     let (failed, failures) = mpsc::channel();
     let start = |name: &str, work: Box<Work>| {
@@ -60,13 +61,13 @@ pub fn follow(cluster: Cluster, mut outlet: Outlet) -> Result<()> {
         failures.try_iter().collect::<Result<()>>()?;
         anyhow::ensure!(!has_ended, "a thread of the follower has ended");
         let (mut next, first) = (outlet.cursor().clone(), outlet.cursor().first_window());
-        let Batch { parts, gaps, now_ms, restored_until } = spool.take(&mut next)?;
-        devices.forget_if_restored(restored_until);
+        let Batch { parts, gaps, stock } = spool.take(&mut next)?;
+        devices.forget_if_restored(stock.restored_until);
         let rows_of = |part: &Part, group: &mut Group<Reading>| {
-            devices.rows_of((&spool.read(part)?, part.is_late), first, Window::of_ms(now_ms), group)
+            devices.rows_of((&spool.read(part)?, part.is_late()), first, &stock, group)
         };
-        outlet.deliver((READINGS, &parts), rows_of, (next, gaps), now_ms)?;
-        spool.trim(outlet.cursor().first_open(), Window::of_ms(now_ms))?;
+        outlet.deliver((READINGS, &parts), rows_of, (next, gaps), stock.time)?;
+        spool.trim(outlet.cursor().first_open(), Window::of_ms(stock.time))?;
     }
     Ok(())
 }

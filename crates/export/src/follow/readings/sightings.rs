@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use nordlicht_api::client::MOST_LIST_BYTES;
 use nordlicht_api::reply::LogPage;
 use nordlicht_core::message::query::{Listed, Tail};
 use nordlicht_store::{Block, Span};
@@ -19,8 +20,6 @@ pub const LIST_EVERY: Duration = Duration::from_millis(400);
 const TWIN_PATIENCE: Duration = Duration::from_secs(1);
 /// The windows are asked about a suspect half as often each time, down to this.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(32);
-/// More would make a URL that is too long.
-const MOST_PICKED: usize = 2048;
 
 /// A block's span and fingerprint, which covers its feeder.
 pub type BlockId = (Span, u64);
@@ -110,9 +109,10 @@ impl Sightings {
     pub fn requests(&mut self, now: Instant) -> Vec<(u16, Request)> {
         let idle = self.logs.iter_mut().filter(|(_, log)| log.asked.is_none());
         let request = |(gateway, log): (&u16, &mut Log)| {
-            let mut bytes = 0;
-            let picked = log.to_pick.iter().take(MOST_PICKED).map_while(|(block, _)| {
-                let had_room = bytes < Tail::PICKED_BYTES;
+            let (mut bytes, mut url_bytes) = (0, 0);
+            let picked = log.to_pick.iter().map_while(|(block, _)| {
+                url_bytes += block.position.max(1).ilog10() as usize + 2;
+                let had_room = bytes < Tail::PICKED_BYTES && url_bytes <= MOST_LIST_BYTES;
                 bytes += block.len as usize;
                 had_room.then_some(block.position)
             });

@@ -9,7 +9,7 @@ use std::sync::{Arc, Condvar, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use nordlicht_api::reply::Stock;
-use nordlicht_core::catalogue::LogMark;
+use nordlicht_core::catalogue::{LogMark, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 use nordlicht_core::message::query::Listed;
@@ -33,68 +33,101 @@ const UNITED_AT_ONCE: usize = 64;
 const DAMAGED: &str =
     "the cursor's log of recent readings is damaged, or is not the one that it was written with";
 const ALL_TIME: Range<Span> = Span(0)..Span(u64::MAX);
+/// The logs. A log frees only whole segments, so one reading of today would keep a segment of old ones for 11 minutes.
+pub const FOLDERS: [&str; 3] = ["readings", "late", "old"];
+/// Readings that windows count, and that came before their span had settled.
+const RECENT: usize = 0;
+/// Readings that no window counts.
+const LATE: usize = 1;
+/// The other counted readings, such as those of the time in which the follower was away.
+const OLD: usize = 2;
 
 pub struct Spool {
     state: Mutex<State>,
     has_room: Condvar,
-    /// Of the readings that windows count, and of the late ones.
-    readers: [Reader; 2],
+    readers: [Reader; 3],
     /// For errors of the disk, and for damage.
     failure: String,
     advice: String,
 }
 
 struct State {
-    logs: [Store; 2],
-    /// Of the first log. A feeder's span is here whole or not at all.
+    logs: [Store; 3],
+    /// Counted readings of earlier spans go to the old log, which has no later one.
+    old_before: Span,
+    /// Of the counted readings. A feeder's span is here whole or not at all.
     seats: BTreeMap<(Span, FeederId), Seats>,
     waiting: u64,
     whole_before: Span,
     gaps: Gaps,
-    now_ms: u64,
-    restored_until: u64,
+    stock: Arc<Stock>,
 }
 
 /// What the spool has gained since the last one.
 pub struct Batch {
     pub parts: Vec<Part>,
     pub gaps: Gaps,
-    pub now_ms: u64,
-    pub restored_until: u64,
+    /// The newest that was noted.
+    pub stock: Arc<Stock>,
 }
 
 pub struct Part {
-    pub is_late: bool,
+    log: usize,
     positions: Vec<u64>,
 }
 
+impl Part {
+    pub fn is_late(&self) -> bool {
+        self.log == LATE
+    }
+}
+
 impl Spool {
-    pub fn open(disks: [Arc<dyn Disk>; 2], cursor: &Cursor, failure: String) -> Result<Self> {
+    pub fn open(disks: [Arc<dyn Disk>; 3], cursor: &Cursor, failure: String) -> Result<Self> {
         let open = |disk| {
             let mut log = Store::open(disk)?.with_random(u64::from_le_bytes(nordlicht_runtime::random()));
             // The last process may have written more than it has synced.
             log.commit()?;
             log.trim(cursor.first_open().windows().start).map(|()| log)
         };
-        let [counted, late] = disks.map(|disk| open(disk).context(failure.clone()));
-        let (logs, advice) = ([counted?, late?], cursor.advice());
+        let [recent, late, old] = disks.map(|disk| open(disk).context(failure.clone()));
+        let (logs, advice) = ([recent?, late?, old?], cursor.advice());
+        // Trimming follows the cursor, and a log takes no block from before its start.
+        ensure!(
+            logs.iter().all(|log| Span::of(log.oldest()) <= cursor.first_open()),
+            "the cursor is older than its log of recent readings, as when a backup is unpacked over it. \
+             Put the backup into an empty folder. Or else: {advice}"
+        );
         let is_whole =
             |(log, mark): (&Store, _)| LogMark::is_within(mark, &log.runs()) && log.reader().lost() == 0;
-        ensure!(logs.iter().zip(cursor.spooled).all(is_whole), "{DAMAGED}. {advice}");
+        ensure!(logs.iter().zip(cursor.marks()).all(is_whole), "{DAMAGED}. {advice}");
         let readers = logs.each_ref().map(Store::reader);
-        let (seats, waiting, whole_before, gaps, now_ms, restored_until) = Default::default();
-        let state = Mutex::new(State { logs, seats, waiting, whole_before, gaps, now_ms, restored_until });
+        let old = readers[OLD].summarize(&[], ALL_TIME).context(failure.clone())?;
+        let old_before = old.iter().map(|it| it.span.next()).max().unwrap_or_default();
+        let (seats, waiting, whole_before, gaps, stock) = Default::default();
+        let state = Mutex::new(State { logs, old_before, seats, waiting, whole_before, gaps, stock });
         Ok(Self { state, has_room: Condvar::new(), readers, failure, advice })
     }
 
-    /// The readings that windows count.
-    pub fn counted(&self) -> &Reader {
-        &self.readers[0]
+    pub fn recent(&self) -> &Reader {
+        &self.readers[RECENT]
     }
 
-    pub fn note(&self, stock: &Stock) {
+    /// How many readings that windows count it has of each feeder in these spans.
+    pub fn readings_of(&self, spans: &Range<Span>) -> io::Result<BTreeMap<(Span, FeederId), u64>> {
+        let mut counts = BTreeMap::new();
+        for log in [RECENT, OLD] {
+            for summary in self.readers[log].summarize(&[], spans.clone())? {
+                *counts.entry((summary.span, summary.feeder)).or_default() += summary.readings;
+            }
+        }
+        Ok(counts)
+    }
+
+    pub fn note(&self, stock: Arc<Stock>) {
         let mut state = lock(&self.state);
-        (state.now_ms, state.restored_until) = (stock.time, state.restored_until.max(stock.restored_until));
+        state.old_before = state.old_before.max(Span::of(settled_before(Window::of_ms(stock.time))));
+        state.stock = stock;
     }
 
     /// Saves those of the blocks' readings that are new. It waits while too many are undelivered.
@@ -112,12 +145,8 @@ impl Spool {
         if blocks.is_empty() {
             return Ok(());
         }
-        let (mut state, mut sought, mut union) = (lock(&self.state), Sought::default(), Union::default());
-        blocks.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
-        self.counted().find(&sought, |block| union.add(&block)).context(self.failure.clone())?;
-        let new = blocks.iter().filter_map(|block| union.add_new(block).transpose());
-        let (new, log) = (new.collect::<Result<Vec<_>, _>>()?, &mut state.logs[1]);
-        log.unite(&new).and_then(|_| log.commit()).context(self.failure.clone())
+        let mut state = lock(&self.state);
+        state.unite(LATE, blocks, &[RECENT, OLD]).and_then(|()| state.commit()).context(self.failure.clone())
     }
 
     /// It has all readings before this span, but for the `gaps`.
@@ -131,8 +160,7 @@ impl Spool {
     pub fn take(&self, cursor: &mut Cursor) -> Result<Batch> {
         let mut state = lock(&self.state);
         let marks = state.logs.each_ref().map(Store::mark);
-        let (gaps, now_ms, restored_until) =
-            (std::mem::take(&mut state.gaps), state.now_ms, state.restored_until);
+        let (gaps, stock) = (std::mem::take(&mut state.gaps), state.stock.clone());
         cursor.close_before(state.whole_before);
         state.waiting = 0;
         state.bound_seats();
@@ -141,13 +169,13 @@ impl Spool {
 
         let mut parts = Vec::new();
         for (log, reader) in self.readers.iter().enumerate() {
-            let (from, end) = (cursor.spooled[log].position, marks[log].position);
+            let (from, end) = (cursor.marks()[log].position, marks[log].position);
             let listing = reader.list(&[], ALL_TIME, from, usize::MAX).context(self.failure.clone())?;
             let mut room = 0;
             for Listed { position, readings, .. } in listing.blocks.into_iter().filter(|it| it.position < end)
             {
                 if room < readings.max(LEAST_READINGS) {
-                    parts.push(Part { is_late: log == 1, positions: Vec::new() });
+                    parts.push(Part { log, positions: Vec::new() });
                     room = PART_READINGS;
                 }
                 room = room.saturating_sub(readings.max(LEAST_READINGS));
@@ -156,12 +184,12 @@ impl Spool {
             // Otherwise the readings of a damaged block would be fetched again, and be delivered twice.
             ensure!(reader.lost() == 0, "{DAMAGED}. {}", self.advice);
         }
-        cursor.spooled = marks;
-        Ok(Batch { parts, gaps, now_ms, restored_until })
+        cursor.set_marks(marks);
+        Ok(Batch { parts, gaps, stock })
     }
 
-    pub fn read(&self, Part { is_late, positions }: &Part) -> Result<Vec<Block>> {
-        let blocks = self.readers[usize::from(*is_late)].pick(positions, usize::MAX);
+    pub fn read(&self, Part { log, positions }: &Part) -> Result<Vec<Block>> {
+        let blocks = self.readers[*log].pick(positions, usize::MAX);
         let blocks = blocks.context(self.failure.clone())?;
         ensure!(blocks.len() == positions.len(), "{DAMAGED}. {}", self.advice);
         Ok(blocks)
@@ -177,27 +205,52 @@ impl Spool {
 }
 
 impl State {
-    fn add(&mut self, blocks: &[Block]) -> io::Result<()> {
-        let (log, key) = (&mut self.logs[0], |block: &Block| (block.span(), block.feeder()));
+    fn add(&mut self, blocks: &[Block]) -> Result<()> {
+        let key = |block: &Block| (block.span(), block.feeder());
         // A search finds only what is committed, and an earlier commit may have failed.
-        log.commit()?;
+        self.commit()?;
         let (mut sought, mut found) = (Sought::default(), BTreeMap::<_, Seats>::new());
         for block in blocks.iter().filter(|block| !self.seats.contains_key(&key(block))) {
             sought.add(block.feeder(), block.span().windows());
         }
-        log.reader().find(&sought, |block| _ = found.entry(key(&block)).or_default().take(&block))?;
+        for log in [RECENT, OLD] {
+            self.logs[log]
+                .reader()
+                .find(&sought, |block| _ = found.entry(key(&block)).or_default().take(&block))?;
+        }
         self.seats.extend(found);
 
         let mut overlapping = Vec::new();
         for block in blocks {
             match self.seats.entry(key(block)).or_default().take(block) {
-                true => log.append(block.clone()),
+                true => {
+                    self.logs[if block.span() < self.old_before { OLD } else { RECENT }].append(block.clone())
+                }
                 false => overlapping.push(block.clone()),
             }
         }
         overlapping.sort_by_key(key);
-        overlapping.chunks(UNITED_AT_ONCE).try_for_each(|blocks| log.unite(blocks).map(drop))?;
-        log.commit()
+        let (old, recent) =
+            overlapping.split_at(overlapping.partition_point(|it| it.span() < self.old_before));
+        old.chunks(UNITED_AT_ONCE).try_for_each(|blocks| self.unite(OLD, blocks, &[RECENT]))?;
+        recent.chunks(UNITED_AT_ONCE).try_for_each(|blocks| self.logs[RECENT].unite(blocks).map(drop))?;
+        self.commit()
+    }
+
+    /// Adds to one `log` those of the blocks' readings that neither it nor the `others` have.
+    fn unite(&mut self, log: usize, blocks: &[Block], others: &[usize]) -> Result<()> {
+        let (mut sought, mut union) = (Sought::default(), Union::default());
+        blocks.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
+        for other in others {
+            self.logs[*other].reader().find(&sought, |block| union.add(&block))?;
+        }
+        let new = blocks.iter().filter_map(|block| union.add_new(block).transpose());
+        self.logs[log].unite(&new.collect::<Result<Vec<_>, _>>()?)?;
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        Ok(self.logs.iter_mut().try_for_each(Store::commit)?)
     }
 
     fn bound_seats(&mut self) {

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::Instant;
 
 use anyhow::Result;
-use nordlicht_api::client::Client;
+use nordlicht_api::client::{Client, MOST_IDS};
 use nordlicht_api::reply::LogPage;
 use nordlicht_store::{Block, Span};
 use nordlicht_wire::FeederId;
@@ -14,7 +14,7 @@ use nordlicht_wire::FeederId;
 use super::sightings::{BlockId, LIST_EVERY, Request, Sightings};
 use super::spool::Spool;
 use crate::follow::choice::Member;
-use crate::follow::cluster::{Cluster, MOST_IDS, Wait, may_pass};
+use crate::follow::cluster::{Cluster, Wait, may_pass};
 
 /// Spans and feeders for the mender, and where it tells which blocks it has spooled.
 pub type Suspects = (BTreeSet<(Span, FeederId)>, Sender<Event>);
@@ -48,7 +48,7 @@ fn run_until_feeders_change(
     let members = look.members.clone();
     first = first.max(look.settled());
     sightings.on_look(Instant::now(), &[], first);
-    let spooled = spool.counted().list(&[], first..Span(u64::MAX), 0, usize::MAX)?;
+    let spooled = spool.recent().list(&[], first..Span(u64::MAX), 0, usize::MAX)?;
     sightings.on_spooled(spooled.blocks.into_iter().map(|it| (Span(it.span), it.fingerprint)));
     let (mut look_due, mut waits) = (Instant::now(), BTreeMap::new());
     loop {
@@ -57,7 +57,7 @@ fn run_until_feeders_change(
             if look.members != members {
                 return Ok(());
             }
-            spool.note(&look.stock);
+            spool.note(look.stock.clone());
             (first, look_due) = (first.max(look.settled()), Instant::now() + LIST_EVERY);
             let gateways = if members.is_empty() { &[][..] } else { &look.stock.gateways };
             sightings.on_look(Instant::now(), gateways, first);

@@ -9,14 +9,14 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use nordlicht_api::client::Scope;
+use nordlicht_api::client::{MOST_IDS, Scope};
 use nordlicht_api::reply::Step;
 use nordlicht_wire::{RegionId, Window};
 
 use self::hints::Hints;
 use self::journal::Journal;
 use self::region::{News, Region};
-use super::cluster::{Cluster, Look, MOST_IDS, Wait, may_pass};
+use super::cluster::{Cluster, Look, Wait, may_pass};
 use super::gaps::Gaps;
 use super::outlet::{Group, Outlet};
 use crate::table::{self, FEEDER_WINDOWS, REGION_WINDOWS};
@@ -75,6 +75,7 @@ pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
         let first_open = ids.keys().map(|id| regions[id].first_open(start)).min();
         next.close_before(first_open.unwrap_or_default());
         let (mut parts, mut gaps) = (Vec::new(), Gaps::default());
+        cluster.name_undone_feeders(&look, start..next.first_open(), &mut gaps);
         for news in news {
             parts.extend(Some(news.rows).filter(|rows| !rows.is_empty()));
             gaps.join(news.gaps);

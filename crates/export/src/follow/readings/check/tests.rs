@@ -24,8 +24,13 @@ fn judged(expected: &Expected, holders: Holders) -> (usize, Verdict) {
     (blocks.len(), verdict)
 }
 
-const SETTLED: Holders =
-    Holders { is_settled: true, has_lost: false, were_all_read: true, have_two_copies: false };
+const SETTLED: Holders = Holders {
+    is_settled: true,
+    has_lost: false,
+    were_all_read: true,
+    have_two_copies: false,
+    fell_short: false,
+};
 
 #[test]
 fn of_a_lone_log_only_the_commits_that_every_window_counts_are_delivered() {
@@ -54,14 +59,20 @@ fn a_span_is_whole_only_on_evidence_and_a_gap_only_on_the_clusters_word() {
 
     let (mut deleted, away) = (Expected::default(), Holders { were_all_read: false, ..SETTLED });
     deleted.add_gap(Span(0), &Gap { region: 0, from: 0, to: 60_000, cause: GapCause::Deleted }, false);
-    assert_eq!([SETTLED, away].map(|it| judged(&deleted, it)), [(3, Verdict::Whole), (0, Verdict::Open)]);
+    let unchecked = (3, Verdict::Gap(Cause::Unchecked));
+    assert_eq!([SETTLED, away].map(|it| judged(&deleted, it)), [unchecked, (0, Verdict::Open)]);
+    deleted.add_minute(Some(Aggregate::default()), Evidence::Final);
+    assert_eq!(
+        [SETTLED, Holders { fell_short: true, ..SETTLED }, away].map(|it| judged(&deleted, it)),
+        [(3, Verdict::Whole), (3, Verdict::Open), (0, Verdict::Open)]
+    );
 
     let unknown = [false, true].map(|has_region_lost| {
         let (mut unknown, cause) = (Expected::default(), GapCause::Unknown);
         unknown.add_gap(Span(0), &Gap { region: 0, from: 0, to: 60_000, cause }, has_region_lost);
         judged(&unknown, SETTLED)
     });
-    assert_eq!(unknown, [(0, Verdict::Open), (3, Verdict::Whole)]);
+    assert_eq!(unknown, [(0, Verdict::Open), unchecked]);
 
     let undone = published([1, 1], Some(StaleCause::Restore));
     assert_eq!(

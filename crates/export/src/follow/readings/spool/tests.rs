@@ -8,13 +8,13 @@ use crate::follow::outlet::Destination;
 
 /// A follower without a cluster. Its cursor and its rows are saved in one step, as the outlet does it.
 struct Follower {
-    disks: [MemoryDisk; 2],
+    disks: [MemoryDisk; 3],
     cursor: Cursor,
     spool: Spool,
     delivered: Vec<(FeederId, Row, bool)>,
 }
 
-fn open(disks: &[MemoryDisk; 2], cursor: &Cursor) -> Result<Spool> {
+fn open(disks: &[MemoryDisk; 3], cursor: &Cursor) -> Result<Spool> {
     Spool::open(disks.clone().map(|disk| Arc::new(disk) as Arc<dyn Disk>), cursor, "the disk".into())
 }
 
@@ -30,7 +30,7 @@ impl Follower {
             for block in self.spool.read(&part)? {
                 let mut rows = Vec::new();
                 block.rows(&mut rows)?;
-                delivered.extend(rows.into_iter().map(|row| (block.feeder(), row, part.is_late)));
+                delivered.extend(rows.into_iter().map(|row| (block.feeder(), row, part.is_late())));
             }
         }
         self.cursor = next;
@@ -72,7 +72,7 @@ fn each_reading_is_delivered_once_however_it_is_grouped_and_wherever_the_power_f
         };
         for step in 0..60 {
             if random.random_bool(0.15) {
-                follower.disks[0].stop_after(Some(random.random_range(0..6)));
+                follower.disks[[RECENT, OLD][step as usize % 2]].stop_after(Some(random.random_range(0..6)));
             }
             let outcome = match random.random_range(0..10) {
                 0 => Err(anyhow::anyhow!("killed")),
@@ -83,7 +83,9 @@ fn each_reading_is_delivered_once_however_it_is_grouped_and_wherever_the_power_f
                     added.map(|()| follower.spool.close_before(closed, Gaps::default()))
                 }
                 4 => {
-                    lock(&follower.spool.state).seats.pop_first();
+                    let mut state = lock(&follower.spool.state);
+                    state.seats.pop_first();
+                    state.old_before = state.old_before.max(Span(random.random_range(0..3)));
                     Ok(())
                 }
                 _ => {
@@ -95,7 +97,7 @@ fn each_reading_is_delivered_once_however_it_is_grouped_and_wherever_the_power_f
                     follower.spool.add(&Vec::from_iter((0..3).map(some)))
                 }
             };
-            follower.disks[0].stop_after(None);
+            follower.disks.iter().for_each(|disk| disk.stop_after(None));
             if outcome.is_err() {
                 if random.random() {
                     follower.disks.iter().for_each(|disk| disk.power_cut_keeping(|| random.random()));
@@ -120,6 +122,67 @@ fn a_late_reading_is_marked_and_is_not_repeated_if_it_came_in_time() {
     (0..2).for_each(|_| follower.spool.add_late(&[block(7, rows.to_vec())]).unwrap());
     follower.deliver().unwrap();
     assert_eq!(follower.delivered, [(7, rows[0], false), (7, rows[1], true)]);
+}
+
+#[test]
+fn old_readings_leave_the_disk_although_recent_ones_came_between_them() {
+    let mut follower = Follower::new();
+    follower.spool.note(Arc::new(Stock { time: 3_600_000, ..Stock::default() }));
+    let old =
+        |span: u64| block(0, (0..1000).map(|seat| row(span * 50, seat, (seat * seat) as i32)).collect());
+    for span in 0..50 {
+        follower.spool.add(&[old(span), block(0, vec![row(17_900 + span, 0, 1)])]).unwrap();
+    }
+    follower.spool.close_before(Span(50), Gaps::default());
+    follower.deliver().unwrap();
+    (1..4).for_each(|hour| follower.spool.trim(Span(50), Window(hour * 18_000)).unwrap());
+    let kept: u64 = lock(&follower.spool.state).logs.iter().map(Store::bytes).sum();
+    assert_eq!(follower.delivered.len(), 50 * 1001);
+    assert!(kept < 10 * old(0).bytes().len() as u64, "{kept} bytes are kept");
+}
+
+#[test]
+fn a_cursor_that_is_older_than_its_log_is_refused() {
+    let mut follower = Follower::new();
+    let older = follower.cursor.clone();
+    follower.spool.add(&[block(0, vec![row(0, 0, 1)])]).unwrap();
+    follower.spool.close_before(Span(1), Gaps::default());
+    follower.deliver().unwrap();
+    assert!(open(&follower.disks, &follower.cursor).is_ok());
+    assert!(
+        open(&follower.disks, &older).is_err_and(|error| error.to_string().contains("older than its log"))
+    );
+}
+
+/// Its follower was killed after 120 rows, with more in its log.
+#[test]
+fn a_cursor_of_0_6_0_delivers_the_rest_of_its_log_and_nothing_twice() {
+    let (folder, disks) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cursor-0.6.0"), <[MemoryDisk; 3]>::default());
+    let folder = std::path::Path::new(folder);
+    for log in [RECENT, LATE] {
+        for file in std::fs::read_dir(folder.join(FOLDERS[log])).unwrap().flatten() {
+            let copy = disks[log].create(file.file_name().to_str().unwrap()).unwrap();
+            copy.write_all_at(&std::fs::read(file.path()).unwrap(), 0).unwrap();
+        }
+    }
+    let cursor = Cursor::load(folder).unwrap().unwrap();
+    let mut follower =
+        Follower { spool: open(&disks, &cursor).unwrap(), disks, cursor, delivered: Vec::new() };
+    let listed = follower.spool.recent().list(&[], ALL_TIME, 0, usize::MAX).unwrap().blocks;
+    let all = follower
+        .spool
+        .recent()
+        .pick(&Vec::from_iter(listed.iter().map(|it| it.position)), usize::MAX)
+        .unwrap();
+    follower
+        .spool
+        .note(Arc::new(Stock { time: follower.cursor.whole_until + 3_600_000, ..Stock::default() }));
+    follower.spool.add(&all).unwrap();
+    follower.deliver().unwrap();
+    let readings: u32 = all.iter().map(Block::readings).sum();
+    assert!(readings > 120);
+    assert_eq!(follower.delivered.len(), readings as usize - 120);
 }
 
 #[test]
