@@ -17,10 +17,11 @@ More pages in a beat would have taken their time from live readings, and done no
 On the way: if a refill took over 40 s, a dead owner's oldest windows left the heir's ledger uncompared, and the whole word then cleared them too. They now stay marked until they are counted. That is from reading, and has no test.
 
 **Left:** a dead owner may have acked a backlog of any window, so older windows stay `stale` until the refill has reached them.
+And saturated heirs still fetch only a page in each beat. One run of `loss.toml` since, with 62,000 devices on 30% of a core and a load of 77%, had 121 needless marks. Live readings were on time after 2.5 s, and the backlog took 10.4 s, against 6.
 
 The 855 such answers [on separate machines](../separate-machines-again.md) began 13 s after a site's return, which is when feeders moved to it in a later run. Their cause was not kept, so they may be another bug.
 
 `audit/roll` failed [the final check](../final-check-of-0.6.md) for 57 such answers, up to 4.6 s after a gateway's restart. Its gateways were 37% busy in calm. Their cause was not kept either.
 
 **Tests:** the case plays that drill. It needs ten idle cores, and runs only by name. In `rig/deterministic/tests/refills.rs`, refills stop at some age. The last seconds must clear within 3 s, and no window with an unpublished backlog may.
-The planted bug `owner-vouches-too-early` shows that this can fail.
+Without the fix the last seconds stayed marked for 6 s, until the test ended. 1,000 seeds of the second demand passed, and so did 400 of the usual sweep. The planted bug `owner-vouches-too-early` fails 13 of 16.
