@@ -96,7 +96,7 @@ impl Gateway {
             time,
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
             parting,
-            with_new_keys: self.feeders.all_owned().map(|owned| owned.intake.next_keys.taken).sum(),
+            with_new_keys: self.feeders.all_owned().map(|owned| owned.intake.with_new_keys()).sum(),
             stamp: self.files.stamp,
             copy_boots: self.replication.copy_boots.clone(),
             gathered: self.gathered.clone(),

@@ -234,6 +234,7 @@ impl Intake {
                 self.seat_states.push(SeatState { key, slots, source, dense, sender, quota, ends });
             }
         }
+        self.next_keys.ended = table.ended().filter(|_| master.next.is_some()).collect();
         self.stirred.make_room(self.seats());
         self.fingerprints.resize(self.seats(), 0);
         self.old.turn.on_enrolled(self.seats());
