@@ -2,13 +2,13 @@
 
 mod bearer;
 mod connections;
+mod folder;
 mod follow;
 mod order;
 
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::net::IpAddr;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use nordlicht_core::roster::Listing;
 use nordlicht_core::{NodeId, Roster};
-use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
 use serde::de::DeserializeOwned;
 use ureq::Body;
@@ -63,15 +62,17 @@ pub struct Client {
     first: Arc<AtomicUsize>,
     bearer: Arc<Bearer>,
     dates: Arc<order::Dates>,
+    /// With one, requests are made by [`Self::up_to_date`].
+    folder: Option<Arc<folder::Folder>>,
 }
 
 impl Client {
     /// `urls` have no path. `https` ones are trusted if an authority in `ca_pem` signed their certificate.
     pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
-        Self::with(urls, Bearer::Given(token.to_owned()), ca_pem)
+        Self::with(urls, Bearer::Given(token.to_owned()).into(), ca_pem)
     }
 
-    fn with(urls: Vec<String>, bearer: Bearer, ca_pem: Option<&str>) -> anyhow::Result<Self> {
+    fn with(urls: Vec<String>, bearer: Arc<Bearer>, ca_pem: Option<&str>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
         for url in &urls {
             anyhow::ensure!(
@@ -102,37 +103,35 @@ impl Client {
             agent: connections::new_agent(config.build()),
             urls: urls.into(),
             first: Arc::default(),
-            bearer: bearer.into(),
+            bearer,
             dates: Arc::default(),
+            folder: None,
         })
     }
 
-    /// A client for the cluster whose files are in `dir`, which makes its own tokens in the name of the local user.
-    pub fn open(dir: &Path) -> anyhow::Result<Self> {
-        let dir = ClusterDir::open(dir)?;
-        Self::with(dir.api_urls(), Bearer::maker(&dir)?, Some(&dir.api_authorities_pem()))
-    }
-
+    /// Those that it was made with.
     pub fn urls(&self) -> &[String] {
         &self.urls
     }
 
     /// The aggregator that answered last.
-    pub fn url(&self) -> &str {
-        &self.urls[self.first.load(Relaxed)]
+    pub fn url(&self) -> String {
+        let client = self.up_to_date();
+        client.urls[client.first.load(Relaxed)].clone()
     }
 
     /// A client that asks only the aggregator at `urls()[index]`.
     pub fn only(&self, index: usize) -> Self {
-        Self { urls: [self.urls[index].clone()].into(), first: Arc::default(), ..self.clone() }
+        Self { urls: [self.urls[index].clone()].into(), first: Arc::default(), ..self.up_to_date() }
     }
 
     /// The aggregators among `nodes` whose public address this client uses, and doesn't reach.
     pub fn unreached(&self, nodes: &[Node]) -> Vec<NodeId> {
+        let client = self.up_to_date();
         let is_unreached = |node: &&Node| {
-            let mut urls = self.urls.iter();
+            let mut urls = client.urls.iter();
             node.public.is_some_and(|public| {
-                urls.any(|url| url.ends_with(&format!("//{public}")) && !self.reaches(url))
+                urls.any(|url| url.ends_with(&format!("//{public}")) && !client.reaches(url))
             })
         };
         nodes.iter().filter(is_unreached).map(Node::node_id).collect()
@@ -150,13 +149,14 @@ impl Client {
 
     /// A client that uses none of this one's connections.
     fn with_new_connections(&self) -> Self {
-        Self { agent: connections::new_agent(self.agent.config().clone()), ..self.clone() }
+        let client = self.up_to_date();
+        Self { agent: connections::new_agent(client.agent.config().clone()), ..client }
     }
 
     pub fn status(&self) -> Result<Status, Error> {
         let stale = |status: &Status| staleness(&status.regions);
         let status = self.get_fresh("/v1/status", QUICK, stale)?;
-        Ok(Status { api: self.url().to_owned(), ..status })
+        Ok(Status { api: self.url(), ..status })
     }
 
     pub fn regions(&self) -> Result<Vec<Region>, Error> {
@@ -338,7 +338,7 @@ impl Client {
         stale: impl Fn(&T) -> R,
         call: impl Fn(&Self, &str) -> Result<T, Error> + Clone + Send + Sync + 'static,
     ) -> Result<T, Error> {
-        match self.ask(Self::pulse, &stale, call.clone()) {
+        match self.up_to_date().ask(Self::pulse, &stale, call.clone()) {
             Err(Error::Unavailable(_)) => self.with_new_connections().ask(Self::pulse, stale, call),
             outcome => outcome,
         }

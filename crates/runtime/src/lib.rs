@@ -43,7 +43,7 @@ pub use link::{MAX_MESSAGE_BYTES, ask_coordinator, show_token, show_token_to};
 pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes, preload};
 pub use node::{Handle, Node};
-pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
+pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, PresentDir, Rotated, RotationStep, provision};
 pub use scheduler::take_short_slices;
 pub use tcp::{listen_tcp, queued_bytes, since_last_data};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch, Taken, XdpConfig};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::token::{Errand, Token, TokenError, TokenRole, dated_id};
-use nordlicht_runtime::{ClusterDir, show_token};
+use nordlicht_runtime::{ClusterDir, PresentDir, show_token};
 use nordlicht_wire::SigningKey;
 use ureq::Body;
 use ureq::http::{Method, Response};
@@ -36,10 +36,10 @@ pub enum Bearer {
 }
 
 impl Bearer {
-    pub fn maker(dir: &ClusterDir) -> anyhow::Result<Self> {
+    pub fn maker(dir: Arc<PresentDir>) -> anyhow::Result<Self> {
         let (id, name) = (rand::random(), local_user());
         sign(
-            dir,
+            &dir.get(),
             &Token {
                 id,
                 name: name.clone(),
@@ -49,10 +49,9 @@ impl Bearer {
                 regions: Vec::new(),
             },
         )?;
-        let dir = Arc::new(ClusterDir::open(&dir.path)?);
-        let first = dir.clone();
-        let keys = Box::new(move || keys(first.with_present_keys().as_ref().unwrap_or(&first)).collect());
-        let is_current = Box::new(move |token: &str| is_taken_by_a_coordinator(&dir, token));
+        let signer = dir.clone();
+        let keys = Box::new(move || keys(&signer.get()).collect());
+        let is_current = Box::new(move |token: &str| is_taken_by_a_coordinator(&dir.get(), token));
         Ok(Self::Maker { keys, id, name, ahead_ms: AtomicI64::new(0), is_current })
     }
 

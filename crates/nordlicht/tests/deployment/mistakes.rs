@@ -215,3 +215,42 @@ fn another_archive_or_none_needs_force_also_for_a_rotation() {
         succeeds(folder, &format!("{again}{force}"));
     }
 }
+
+#[test]
+fn a_rotation_takes_up_no_edit_and_no_archive_key() {
+    let (folder, _) = init();
+    let (folder, file) = (folder.path(), folder.path().join("dir/cluster.toml"));
+    edit(&file, |text| text + "\n[archive]\nurl = \"http://127.0.0.1:1/grid\"\n");
+    for (command, secret) in [("init dir/cluster.toml", "the-real-one"), ("rotate links", "a-rehearsal")] {
+        let key = [("NORDLICHT_ARCHIVE_KEY_ID", "grid"), ("NORDLICHT_ARCHIVE_SECRET", secret)];
+        assert!(
+            nordlicht(folder, &format!("{command} --dir dir")).envs(key).output().unwrap().status.success()
+        );
+    }
+    assert!(
+        fs::read_to_string(folder.join("dir/nodes/gateway-0/secrets.toml")).unwrap().contains("the-real-one")
+    );
+    edit(&file, |text| format!("repair_after_s = 777\n{text}"));
+    assert!(fails(folder, "rotate links --dir dir").contains("has been edited"));
+}
+
+#[test]
+fn the_last_backup_repeats_a_rotation_and_no_older_one_does() {
+    for (keys, steps) in [("tokens", 1), ("links", 3)] {
+        let (folder, _) = init();
+        let (folder, admin) = (folder.path(), folder.path().join("dir/admin"));
+        let paths = fs::read_dir(&admin).unwrap().map(|file| file.unwrap().path());
+        let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        let rotate = || {
+            (0..steps).for_each(|_| _ = succeeds(folder, &format!("rotate {keys} --dir dir")));
+            fs::read_to_string(folder.join("dir/nodes/coordinator-0/secrets.toml")).unwrap()
+        };
+        let [first, second] = [rotate(), rotate()];
+        backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        for command in ["init c.toml --dir dir", "rotate api --dir dir"] {
+            assert!(fails(folder, command).contains(&format!("other keys for {keys}")));
+        }
+        succeeds(folder, "init c.toml --dir dir --force");
+        assert!(rotate() == first && rotate() != second && first != second);
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use nordlicht_core::safeguards::Safeguards;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ConcentratorConfig, TunnelSpec};
 use crate::XdpConfig;
-use crate::files::{Source, node_id};
+use crate::files::{Source, node_id, without_keys};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,6 +58,29 @@ impl ClusterSpec {
         let spec: Self = source.parse()?;
         spec.check().map_err(|problem| problem.locate(&source))?;
         Ok(spec)
+    }
+
+    /// An edit of the file that this was loaded from. No name server is asked: each host name stands for the address here.
+    pub(crate) fn load_edit(&self, path: &Path) -> Result<Self> {
+        let mut file: toml::Table = Source::read(path)?.parse()?;
+        let nodes = file.get_mut("node").and_then(toml::Value::as_array_mut);
+        for node in nodes.into_iter().flatten().filter_map(toml::Value::as_table_mut) {
+            let known = node.get("id").and_then(|id| self.node(id.as_str()?.parse().ok()?));
+            for (key, address) in
+                [("peer", known.map(|it| it.peer)), ("public", known.and_then(|it| it.public))]
+            {
+                if let Some(toml::Value::String(text)) = node.get_mut(key)
+                    && text.parse::<SocketAddr>().is_err()
+                {
+                    let (ip, port) =
+                        (address.map(|it| it.ip()), text.rsplit_once(':').and_then(|it| it.1.parse().ok()));
+                    let address = ip.zip(port).map(SocketAddr::from);
+                    *text =
+                        address.with_context(|| format!("{} has been edited", path.display()))?.to_string();
+                }
+            }
+        }
+        file.try_into().map_err(|error| anyhow!("{}: {}", path.display(), without_keys(error.message())))
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeSpec> {

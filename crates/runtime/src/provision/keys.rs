@@ -131,9 +131,8 @@ impl RootKeys {
         })
     }
 
-    /// Notes the nodes that are new, and certifies the aggregators whose names are.
-    pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
-        self.list_keys();
+    /// Takes the archive's access keys from the environment, if it has any.
+    pub fn take_archive_keys(&mut self, spec: &ClusterSpec) -> Result<()> {
         if spec.archive.as_ref().is_some_and(|archive| archive.key_from_environment) {
             (self.archive, self.gateways_archive) = (None, None);
         } else if spec.archive.is_some() {
@@ -154,6 +153,12 @@ impl RootKeys {
             // journal/bugs/stolen-node-powers.md.
             self.gateways_archive = gateways_key.or(self.gateways_archive.take());
         }
+        Ok(())
+    }
+
+    /// Notes the nodes that are new, and certifies the aggregators whose names are.
+    pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
+        self.list_keys();
         if self.cluster.is_none() {
             self.cluster = Some(self.link_secrets(OPERATOR)?.cluster_name());
         }
@@ -173,7 +178,7 @@ impl RootKeys {
         Ok(())
     }
 
-    pub fn rotate_links(&mut self) -> Result<RotationStep> {
+    pub fn rotate_links(&mut self, seed: &str) -> Result<RotationStep> {
         Ok(match &self.link_roots[..] {
             [old, new] if self.link_speaks == old.generation => {
                 self.link_speaks = new.generation;
@@ -185,7 +190,9 @@ impl RootKeys {
             }
             _ => {
                 let generation = self.link_speaks.wrapping_add(1);
-                self.link_roots.push(LinkRoot { generation, root: Key32::random() });
+                let root =
+                    successor(&self.link_roots.first().context("there are no `link_roots`")?.root, seed);
+                self.link_roots.push(LinkRoot { generation, root });
                 RotationStep::Accept
             }
         })
@@ -287,8 +294,9 @@ impl RootKeys {
         Ok((authority.pem(), authority.certify_tunnel(self.tunnel_generation)?))
     }
 
-    pub fn rotate_tokens(&mut self) -> Result<RotationStep> {
-        self.former_tokens.insert(0, std::mem::replace(&mut self.token, Key32::random()));
+    pub fn rotate_tokens(&mut self, seed: &str) -> Result<RotationStep> {
+        let next = successor(&self.token, seed);
+        self.former_tokens.insert(0, std::mem::replace(&mut self.token, next));
         self.former_tokens.truncate(FORMER_TOKEN_KEYS);
         Ok(RotationStep::Speak)
     }
@@ -364,6 +372,11 @@ impl RootKeys {
         let (certificate, key) = identity.context("`link_speaks` is none of the `link_roots`")?;
         Ok(LinkSecrets { speaks: self.link_speaks, certificate, key, accepts })
     }
+}
+
+/// The key that replaces `key`, which no node has.
+pub fn successor(key: &Key32, seed: &str) -> Key32 {
+    key.derive(format_args!("successor {}", seed.trim()))
 }
 
 fn is_zero(number: &u32) -> bool {

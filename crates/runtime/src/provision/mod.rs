@@ -4,6 +4,7 @@
 //! cluster.toml            the cluster file in force
 //! api-ca.pem              what API clients trust
 //! admin/keys.toml         every root key; stays on the operator's machine
+//! admin/next-tokens       what the next token key is made from; next-links is alike
 //! nodes/gateway-0/        node.toml and secrets.toml; data/ unless `data_root` is set
 //! concentrators/NAME.toml
 //! tunnels/NAME.toml
@@ -11,9 +12,11 @@
 
 mod certificates;
 mod keys;
+mod present;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -25,7 +28,10 @@ use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 
 use self::keys::RootKeys;
-use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes, tunnel_name, write_private};
+pub use self::present::PresentDir;
+use crate::config::{
+    Coordinator, Key32, LinkSecrets, read_private, refuse_mistakes, tunnel_name, write_private,
+};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{
     ApiTls, ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig,
@@ -40,6 +46,8 @@ const INITIAL: &str = "admin/initial.toml";
 const IN_FORCE: &str = "admin/cluster.toml";
 const UNANNOUNCED: &str = "nodes/before-init.toml";
 const PERMIT: &str = "never-installed";
+/// The rotations whose new key is made from a seed.
+const SEEDED: [&str; 2] = ["links", "tokens"];
 const MADE: &str = "Made by `nordlicht init`, which overwrites it.";
 
 /// Writes every node's config and secrets under `dir`. Keys that exist are kept.
@@ -55,10 +63,17 @@ pub fn provision(spec: &ClusterSpec, dir: &Path) -> Result<ClusterDir> {
             "{} is missing; restore it, since new keys would lock out every device",
             dir.join(KEYS).display()
         );
+        SEEDED.iter().try_for_each(|name| renew_seed(dir, name))?;
         RootKeys::generate()?
     };
     let mut cluster = ClusterDir { path: std::path::absolute(dir)?, spec: spec.clone(), keys };
+    cluster.keys.take_archive_keys(spec)?;
     cluster.write()?;
+    // The operator may keep the cluster file here, with comments.
+    let path = dir.join(CLUSTER);
+    if !ClusterSpec::load(&path).is_ok_and(|kept| kept == *spec) {
+        write_toml(&path, "The cluster file that `nordlicht init` last ran on.", spec, PUBLIC)?;
+    }
     Ok(cluster)
 }
 
@@ -92,27 +107,34 @@ impl ClusterDir {
         dir.join(INITIAL).exists()
     }
 
-    /// It goes by the file that `init` last ran on, so no edit or loss of the cluster file keeps an order from being given.
+    /// It goes by the file that `init` last ran on, so no edit or loss of the cluster file, and no name server, keeps an
+    /// order from being given.
     pub fn open(dir: &Path) -> Result<Self> {
-        Self::open_with(dir, |path| {
-            let edited = ClusterSpec::load(path);
-            let Ok(in_force) = ClusterSpec::load(&dir.join(IN_FORCE)) else { return edited };
-            let fault = match edited {
-                Ok(spec) if spec == in_force => return Ok(spec),
-                Ok(_) => anyhow!("{} has been edited", path.display()),
-                Err(fault) => fault,
-            };
+        let cluster = Self::open_in_force(dir)?;
+        if let Err(fault) = cluster.require_no_edit(|_| Ok(())) {
             crate::eprintln!("warning: {fault:#}; going by the file that `init` last ran on");
-            Ok(in_force)
-        })
+        }
+        Ok(cluster)
     }
 
     /// The same without a warning, for whoever is taking up an edit.
     pub(crate) fn open_former(dir: &Path) -> Option<Self> {
+        Self::open_in_force(dir).ok()
+    }
+
+    fn open_in_force(dir: &Path) -> Result<Self> {
         Self::open_with(dir, |path| {
             ClusterSpec::load(&dir.join(IN_FORCE)).or_else(|_| ClusterSpec::load(path))
         })
-        .ok()
+    }
+
+    /// `check` may find a fault with the edit that says more.
+    fn require_no_edit(&self, check: impl FnOnce(&ClusterSpec) -> Result<()>) -> Result<()> {
+        let path = self.path.join(CLUSTER);
+        let edited = self.spec.load_edit(&path)?;
+        check(&edited)?;
+        ensure!(edited == self.spec, "{} has been edited", path.display());
+        Ok(())
     }
 
     /// For whoever writes the configs anew, and so takes up an edit of the cluster file. It refuses what `init` would.
@@ -134,28 +156,43 @@ impl ClusterDir {
     }
 
     /// Takes the next step in replacing these keys. One that was not written out in full, or not announced, is finished,
-    /// and no other is taken.
+    /// and no other is taken. It changes nothing but keys.
     pub fn rotate(
         dir: &Path,
         keys: Rotated,
         announce: impl FnOnce(RotationStep) -> Result<()>,
     ) -> Result<RotationStep> {
-        let (name, take_step): (_, fn(&mut RootKeys) -> _) = match keys {
+        let (name, take_step): (_, fn(&mut RootKeys, &str) -> _) = match keys {
             Rotated::Links => ("links", RootKeys::rotate_links),
-            Rotated::Command => ("command", RootKeys::rotate_command),
-            Rotated::Devices => ("devices", RootKeys::rotate_devices),
+            Rotated::Command => ("command", |keys, _| keys.rotate_command()),
+            Rotated::Devices => ("devices", |keys, _| keys.rotate_devices()),
             Rotated::Tokens => ("tokens", RootKeys::rotate_tokens),
-            Rotated::Api => ("api", RootKeys::rotate_api),
+            Rotated::Api => ("api", |keys, _| keys.rotate_api()),
         };
-        Self::open_edited(dir)?;
+        Self::open_in_force(dir)?;
         let _only_writer = lock_admin(dir)?;
-        let mut cluster = Self::open_with(dir, ClusterSpec::load)?;
+        let mut cluster = Self::open_in_force(dir)?;
+        cluster
+            .require_no_edit(|spec| {
+                spec.check().map_err(|problem| anyhow!(problem.cause))?;
+                refuse_mistakes(spec, None, Some(dir))
+            })
+            .context("first run `nordlicht init` on the cluster file, or undo its edit")?;
+        cluster.require_same_master_keys()?;
+        let seed = read_seed(dir, name)?;
         cluster.initial()?;
-        let step =
-            cluster.keys.unfinished.get(name).copied().map_or_else(|| take_step(&mut cluster.keys), Ok)?;
+        let step = cluster
+            .keys
+            .unfinished
+            .get(name)
+            .copied()
+            .map_or_else(|| take_step(&mut cluster.keys, &seed), Ok)?;
         cluster.keys.unfinished.insert(name.to_owned(), step);
         let finish = |cluster: &mut Self| {
             cluster.write()?;
+            if matches!((keys, step), (Rotated::Tokens, _) | (Rotated::Links, RotationStep::Accept)) {
+                renew_seed(dir, name)?;
+            }
             announce(step)?;
             cluster.keys.unfinished.remove(name);
             cluster.write_keys()
@@ -267,7 +304,7 @@ impl ClusterDir {
         _ = fs::remove_file(self.path.join(UNANNOUNCED));
     }
 
-    /// Fails if writing would take a master key or the command key from a node's file, as after `admin/` was restored from an old backup.
+    /// Fails if writing would take a key from a node's file, as after `admin/` was restored from an old backup.
     pub(crate) fn require_same_master_keys(&self) -> Result<()> {
         for node in self.spec.nodes.iter().filter(|_| !self.keys.unfinished.contains_key("devices")) {
             let path = self.node_path(node.id).join("secrets.toml");
@@ -291,6 +328,24 @@ impl ClusterDir {
                  `init --force` and repeat every step of `rotate command` since the backup before you hand out any file",
                 path.display()
             );
+        }
+        for node in &self.spec.nodes {
+            let path = self.node_path(node.id).join("secrets.toml");
+            let Ok(old) = Secrets::load(&path, node.id) else { continue };
+            let (new, token_key) =
+                (self.keys.secrets(node.id)?, |it: &Secrets| it.token_public_key.map(|key| key.0));
+            let links = |it: &Secrets| {
+                (it.link.speaks, Vec::from_iter(it.link.accepts.iter().map(|keys| keys.secret.0)))
+            };
+            let lacks_token_key = token_key(&old).is_some_and(|key| Some(key) != token_key(&new));
+            for (name, differs) in [("links", links(&old) != links(&new)), ("tokens", lacks_token_key)] {
+                ensure!(
+                    !differs || self.keys.unfinished.contains_key(name),
+                    "{KEYS} has other keys for {name} than {}; restore the newest admin/, or give `init --force` and \
+                     repeat every step of `rotate {name}` since the backup before you hand out any file",
+                    path.display()
+                );
+            }
         }
         Ok(())
     }
@@ -336,16 +391,15 @@ impl ClusterDir {
         self.keys.former_tokens.iter().map(|key| key.signing_key())
     }
 
-    /// The token keys that the next rotation keeps, if it forgets one.
+    /// The token keys after the next rotation, if it forgets one.
     pub fn token_keys_after_a_loss(&self) -> Option<impl Iterator<Item = SigningKey> + use<>> {
         let all = Vec::from_iter([self.token_signing_key()].into_iter().chain(self.former_token_keys()));
         let forgets = all.len() > keys::FORMER_TOKEN_KEYS && !self.keys.unfinished.contains_key("tokens");
-        forgets.then(|| all.into_iter().take(keys::FORMER_TOKEN_KEYS))
-    }
-
-    /// With the keys that its folder has now. Whoever runs for long may have seen them rotated.
-    pub fn with_present_keys(&self) -> Result<Self> {
-        Self::open_with(&self.path, |_| Ok(self.spec.clone()))
+        // Nodes have the next key already if a rotation is repeated from a backup.
+        let next = read_seed(&self.path, "tokens")
+            .ok()
+            .map(|seed| keys::successor(&self.keys.token, &seed).signing_key());
+        forgets.then(|| next.into_iter().chain(all.into_iter().take(keys::FORMER_TOKEN_KEYS)))
     }
 
     pub(crate) fn link_secrets(&self, id: NodeId) -> Result<LinkSecrets> {
@@ -386,13 +440,7 @@ impl ClusterDir {
             private_folder(&self.path.join("tunnels"))?;
             write_private(&self.tunnel_path(&tunnel.name), MADE, &config)?;
         }
-        write_toml(&self.path.join(IN_FORCE), MADE, &self.spec, PUBLIC)?;
-        // The operator may keep the cluster file here, with comments.
-        let path = self.path.join(CLUSTER);
-        if ClusterSpec::load(&path).is_ok_and(|kept| kept == self.spec) {
-            return Ok(());
-        }
-        write_toml(&path, "The cluster file that `nordlicht init` last ran on.", &self.spec, PUBLIC)
+        write_toml(&self.path.join(IN_FORCE), MADE, &self.spec, PUBLIC)
     }
 
     fn removes_a_tunnel(&self) -> bool {
@@ -483,6 +531,24 @@ fn write_permit(folder: &Path) -> Result<()> {
     let made = folder.metadata()?;
     let born = made.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
     replace(&folder.join(PERMIT), &format!("{} {}\n", made.ino(), born.as_secs()), OWNER_ONLY)
+}
+
+/// A seed is drawn one rotation ahead. So the last backup of `admin/` can repeat a rotation, and no older one can work out
+/// its key. It is no field of the root keys, which earlier releases must be able to read, and their folders have none.
+fn renew_seed(dir: &Path, name: &str) -> Result<()> {
+    replace(&seed_path(dir, name), &hex::encode(Key32::random().0), OWNER_ONLY)
+}
+
+fn read_seed(dir: &Path, name: &str) -> Result<String> {
+    let path = seed_path(dir, name);
+    match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+        seed => seed.with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn seed_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("admin/next-{name}"))
 }
 
 fn private_folder(path: &Path) -> Result<()> {
