@@ -167,3 +167,19 @@ These were seen while the host withheld 5 to 50% of the processor time, and are 
 - The case `slow-devices-throttled` was wrong in two runs: a feeder that can't overload was held at 34% and 64% of the activation.
 - In the agent's test of refreshes, the inverter that doesn't keep its timer was saved as following. A restarted agent offers it until an activation has shown that.
 - `roster-cold-start` never became steady, since region 0 stayed partial or stale for a minute.
+
+## Keys and deployment, at 3c1b3888
+
+These are from reading. Nobody has run the image in a container runtime.
+
+- A pod has no writable place for `nordlicht backup` but the data folder, and backup.md's restore names a user that pods don't have.
+- `deploy/kubernetes` passes no environment, so `key_from_environment` can't work there.
+- The image's `/var/lib/nordlicht` belongs to root, so a named Docker volume may be unwritable.
+- Nothing in `status` names a node that still has an old token key, and so honours ended tokens.
+- A second `rotate api` over a day later begins a new rotation, and overwrites `api-ca.pem`. It says "Step 1 of 2".
+- The next command key follows from the list's number, which `rotate devices` changes. Repeating both in another order after a restore of `admin/` gives another key.
+- `rebuild` probably revives tokens that were revoked since the last manifest.
+
+Ruled out: a roll starts a drained relay or gateway that has been stopped, since that shows `DOWN` too.
+
+Not tried: late HTTP requests, replays through concentrators and tunnels, the agent in a rotation, and the archive's key.

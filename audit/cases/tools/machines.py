@@ -2,8 +2,10 @@
 
 import os
 from collections.abc import Callable
+from pathlib import Path
+from signal import SIGKILL
 
-from harness import Deployment
+from harness import Deployment, wait_for
 from harness.procedures import edit
 from harness.tools import run
 
@@ -25,3 +27,12 @@ def installed(stage: Stage, cluster: Deployment, wait_s: int) -> Callable[..., b
 
     need(machines("install"), "the install failed")
     return machines
+
+
+def switch_off(stage: Stage, cluster: Deployment, node: str) -> Path:
+    """Kills an installed node, and waits until the cluster misses it. Returns the folder of its unit."""
+    unit = stage.folder / "machines" / cluster.host(node) / f"run/nordlicht-{node.replace(':', '@')}"
+    os.kill(int((unit / "pid").read_text()), SIGKILL)
+    (unit / "pid").unlink()
+    wait_for("its absence", lambda: f"{node} is down" in cluster.status()["cannot_spare"])
+    return unit

@@ -7,6 +7,7 @@ pub mod moment;
 pub mod reply;
 pub mod request;
 pub mod schedule;
+pub mod spare;
 mod target;
 
 pub use target::{DEFAULT_DIR, Target};

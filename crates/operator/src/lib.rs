@@ -4,6 +4,7 @@ mod direct;
 mod forgotten;
 mod orders;
 mod schedule;
+mod spare;
 mod status;
 mod stop;
 mod token_keys;
@@ -89,7 +90,7 @@ impl Command {
         let text = match self {
             Self::Status { cluster, json, wait } => {
                 let status = match wait {
-                    Some(seconds) => status::await_spare(&cluster.client()?, seconds)?,
+                    Some(seconds) => spare::await_spare(&cluster.client()?, seconds)?,
                     None => status::fetch(&cluster.client()?)?,
                 };
                 if cluster.api.is_empty() {

@@ -11,9 +11,6 @@ use nordlicht_core::{NodeState, Role};
 /// Long enough for a cluster that has just been started to publish its first window.
 const WAIT_FOR_A_FIRST_WINDOW: Duration = Duration::from_secs(3);
 
-/// For so long, an aggregator goes by what a gateway or coordinator last said.
-const REPORTS_LAST_MS: u64 = 1000;
-
 pub fn fetch(client: &Client) -> Result<Status, Error> {
     let deadline = Instant::now() + WAIT_FOR_A_FIRST_WINDOW;
     loop {
@@ -23,42 +20,6 @@ pub fn fetch(client: &Client) -> Result<Status, Error> {
             }
             outcome => return outcome,
         }
-    }
-}
-
-/// A node that has just been stopped still looks well for a moment, so it counts only reports from after its own start.
-pub fn await_spare(client: &Client, seconds: u32) -> anyhow::Result<Status> {
-    let (began, mut told) = (Instant::now(), String::new());
-    loop {
-        let waited_ms = began.elapsed().as_millis() as u64;
-        let reasons = match client.status() {
-            Ok(status) if !status.cannot_spare.is_empty() => some_of(status.cannot_spare.into_iter()),
-            Ok(status)
-                if status
-                    .nodes
-                    .iter()
-                    .all(|it| it.heard_ms_ago.is_some_and(|ms| ms + REPORTS_LAST_MS < waited_ms)) =>
-            {
-                match client.unreached(&status.nodes) {
-                    nodes if nodes.is_empty() => return Ok(status),
-                    nodes => some_of(
-                        nodes.iter().map(|node| format!("{node} can't be reached at its public address")),
-                    ),
-                }
-            }
-            Ok(_) => "not every node has reported yet".to_owned(),
-            Err(error @ Error::Unavailable(_)) => error.to_string(),
-            Err(error) => return Err(error.into()),
-        };
-        anyhow::ensure!(
-            waited_ms / 1000 < seconds.into(),
-            "after {seconds} s, the cluster can spare no node: {reasons}"
-        );
-        if reasons != told {
-            nordlicht_runtime::eprintln!("waiting: {reasons}");
-            told = reasons;
-        }
-        std::thread::sleep(WAIT_FOR_A_FIRST_WINDOW / 10);
     }
 }
 
@@ -415,7 +376,7 @@ fn marked_loads(region: &Region, mark: LoadMark) -> String {
     }))
 }
 
-fn some_of(items: impl Iterator<Item = String>) -> String {
+pub fn some_of(items: impl Iterator<Item = String>) -> String {
     const SHOWN: usize = 8;
     let items: Vec<_> = items.collect();
     match items.split_at_checked(SHOWN) {

@@ -14,6 +14,13 @@ impl View {
         held(node).is_some_and(|keys| announced.any(|it| it > keys.newest))
     }
 
+    /// Such a gateway serves no device at all.
+    pub(super) fn is_ahead_of_relays(&self, node: NodeId) -> bool {
+        let held = |node| self.report(node)?.device_keys;
+        let announced = self.map.with_role(Role::Relay).filter_map(|(relay, _)| held(relay)?.announced);
+        held(node).zip(announced.max()).is_some_and(|(keys, announced)| keys.oldest > announced)
+    }
+
     pub(super) fn key_change(&self) -> Option<KeyChange> {
         let nodes =
             || self.map.nodes.keys().copied().filter(|it| matches!(it.role, Role::Gateway | Role::Relay));

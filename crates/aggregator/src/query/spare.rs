@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_api::reply::Region;
+use nordlicht_api::spare::*;
 use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED, LIST_IS_HELD_BACK};
 use nordlicht_core::{NodeId, NodeState, Role};
 
@@ -19,7 +20,7 @@ impl View {
         for role in Role::ALL {
             let staying = self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
             if staying.count() < if role == Role::Coordinator { 3 } else { 2 } {
-                reasons.push(format!("there are too few {}s", role.name()));
+                reasons.push(too_few(role));
             }
         }
         let nodes = self.map.nodes.iter();
@@ -37,18 +38,21 @@ impl View {
         }
         let one_copy = copies.one_copy().len();
         if one_copy > 0 {
-            reasons.push(format!("{one_copy} feeders lack their second copy"));
+            reasons.push(format!("{one_copy} {LACK_COPY}"));
         }
         let one_relay = self.map.placements.iter().filter(|it| it.relays[0] == it.relays[1]).count();
         if one_relay > 0 {
-            reasons.push(format!("{one_relay} feeders have only one relay"));
+            reasons.push(format!("{one_relay} {LACK_RELAY}"));
         }
         // While something is amiss, this would only repeat it for each other node.
-        if reasons.is_empty() { self.indispensable() } else { reasons }
+        if reasons.iter().all(|it| is_lasting(it, &reasons)) {
+            reasons.extend(self.indispensable(|role| !reasons.contains(&too_few(role))));
+        }
+        reasons
     }
 
     /// Nodes that are all well may yet depend on one of them, because of what lies between them.
-    fn indispensable(&self) -> Vec<String> {
+    fn indispensable(&self, has_enough: impl Fn(Role) -> bool) -> Vec<String> {
         let reports = self.map.with_role(Role::Gateway).filter_map(|(node, _)| self.report(node));
         let running = reports.flat_map(|it| it.reached.heard.iter());
         let believed = BTreeSet::from_iter(running.filter(|it| it.1 >= LEAST_WITNESSES).map(|it| it.0));
@@ -79,7 +83,7 @@ impl View {
             };
             Some(format!("without {node}, {cost}"))
         };
-        self.map.nodes.keys().filter_map(cost).collect()
+        self.map.nodes.keys().filter(|node| has_enough(node.role)).filter_map(cost).collect()
     }
 
     /// A gateway of release 0.6 works only under a roster whose print a coordinator of that release has told it.
@@ -99,7 +103,7 @@ impl View {
 
     fn lack_of_node(&self, node: NodeId, state: NodeState) -> Option<&'static str> {
         let Some(report) = self.report(node).filter(|_| state != NodeState::Down) else {
-            return Some("is down");
+            return Some(IS_DOWN);
         };
         let is_voting = || {
             let overview = self.overviews().find(|(of, _)| *of == node);
@@ -108,25 +112,25 @@ impl View {
         if report.disk_failed || self.gateway_report(node).is_some_and(|it| it.disk_failed) {
             Some("can't write to its disk")
         } else if self.lacks_room(node) {
-            Some("has too little room on its disk")
+            Some(LACKS_ROOM)
         } else if self.gateway_report(node).is_some_and(GatewayReport::is_stalled) {
             Some("waits for a disk that hangs")
         } else if report.gauges.get(KEY_HAS_ENDED) == Some(&1.0) {
-            Some("signs with a key that devices refuse")
+            Some(HAS_ENDED_KEY)
         } else if report.gauges.get(LIST_IS_HELD_BACK) == Some(&1.0) {
-            Some("waits for a controller that has the new command key")
+            Some(HOLDS_LIST_BACK)
         } else if self.lacks_announced_keys(node) {
-            Some("lacks the keys that devices are told to use")
+            Some(LACKS_ANNOUNCED_KEYS)
+        } else if self.is_ahead_of_relays(node) {
+            Some(IS_AHEAD_OF_RELAYS)
         } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
             Some("has a backlog")
         } else if report.is_starting || node.role == Role::Coordinator && !is_voting() {
-            Some("is catching up")
+            Some(IS_CATCHING_UP)
         } else {
             self.cluster.service.lack(self.now, (node, &report.reached), &self.map, &self.roster).map(
                 |lack| match lack {
-                    Lack::ServesNone => {
-                        "serves no device, though some run; if that lasts, check its public port"
-                    }
+                    Lack::ServesNone => SERVES_NONE,
                     Lack::HasJustBegun => "has only just begun to serve devices",
                     Lack::IsUnconfirmed => "waits for devices to confirm that they hear it",
                 },
@@ -146,7 +150,7 @@ impl View {
         if is_running && region.controller.is_none() {
             Some("has no controller")
         } else if region.aggregators.len() < 2 || !region.aggregators.iter().all(has_history) {
-            Some("is not yet with two aggregators")
+            Some(LACKS_AGGREGATOR)
         } else {
             (region.window.stale || is_running && region.commands_stale).then_some("is stale")
         }
