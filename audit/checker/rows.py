@@ -50,6 +50,7 @@ class Stored(NamedTuple):
     frequency_sum_mhz: int
     checksum: int
     devices: int
+    uncovered: int
     single: int
     unrestored: int
     unreadable: int

@@ -96,6 +96,7 @@ class Truth:
     most: Tally = NOTHING
     acked: int = 0
     devices: int = 0
+    uncovered: int = 0
     enrolled: int = 0
     exact: bool = True
     start_us: int = -NEVER
@@ -107,6 +108,7 @@ class Truth:
             self.most = plus(self.most, cell.sampled if cell.deleted else cell.stored)
             self.acked += cell.acked.readings
             self.devices += cell.sampled.readings if cell.deleted else cell.row.devices if cell.row else 0
+            self.uncovered += cell.row.uncovered if cell.row and not cell.deleted else 0
             self.exact &= not cell.deleted
             if cell.parts and cell.row is not None and cell.row.synced_us is not None:
                 self.start_us = cell.parts[0].start_us

@@ -67,8 +67,14 @@ def true_coverage(case: Case) -> Iterator[str]:
 
 
 def marked_partial(case: Case) -> Iterator[str]:
-    for p in case.record.published:
-        if p.partial != (p.devices * 10 < p.enrolled * 9 or not p.enrolled):
+    """It goes by the time that readings cover. One that is left out of a counted device is of half a window at most."""
+    for p, facts in case.aggregates:
+        uncounted = max(0, facts.most.readings - p.readings)
+        of_counted = 4 * max(0, uncounted - (facts.devices - p.devices))
+        if not facts.exact and facts.most.readings > p.devices:
+            of_counted = 7 * p.devices
+        uncovered = 0 if uncounted else facts.uncovered, facts.uncovered + of_counted
+        if all(p.partial != ((8 * p.devices - it) * 10 < 8 * p.enrolled * 9 or not p.enrolled) for it in uncovered):
             yield f"{name(p)}: partial is {p.partial} with {p.devices} of {p.enrolled} devices"
 
 

@@ -23,4 +23,4 @@ new types, so they can't run against the old code.
 **Cost.** A move or revocation takes one more round trip, and 0.5 s more just after a gateway has died. An owner that hears neither its copy nor a majority of coordinators takes no new window after 2 s. It could not have acked those, but it
 now gives no loads for feeder limits either. `Command::Enrol` has a new field.
 
-**Left.** After `--force`, a pair that was only cut off goes on counting those seats until it hears a coordinator. Its windows are `stale` while it is away, and afterwards include those devices. A relay with an old roster still welcomes a revoked device.
+**Left.** After `--force`, a pair that was only cut off goes on counting those seats until it hears a coordinator. Its windows are `stale` while it is away, and [stay so](forced-move-counts-twice.md) if they include those devices. A relay with an old roster still welcomes a revoked device.

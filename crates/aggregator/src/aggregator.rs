@@ -143,8 +143,8 @@ impl Aggregator {
                 }
             }
             (Role::Controller, Message::Control(ControlMessage::Recalled { region, windows, issued })) => {
-                if let Some(region) = self.follow(now).and(self.regions.get_mut(&region)) {
-                    region.on_recalled(from, windows, &issued);
+                if let Some((time, region)) = self.follow(now).zip(self.regions.get_mut(&region)) {
+                    region.on_recalled((now, time), from, windows, &issued);
                 }
             }
             (Role::Gateway, Message::Power(PowerMessage::Feeders(feeders))) => {

@@ -58,7 +58,8 @@ pub struct Aggregate {
     pub window_end: u64,
     /// `devices` over `enrolled`, rounded down to millionths. 0 if nobody is enrolled.
     pub coverage: f64,
-    /// Coverage is below 90%.
+    /// Coverage is below 90%, or the readings cover under 90% of the enrolled devices' time, as when meters that report
+    /// faster have lost some. `power_w` then lacks as much.
     pub partial: bool,
     /// More may have been saved, or other devices enrolled, than is counted here.
     pub stale: bool,

@@ -78,7 +78,7 @@ pub struct Breakdown {
     /// The eighths of a window covered by readings that say following, fault and overruling.
     pub mode_eighths: [u32; 3],
     /// Its counts add up to the readings, and in a whole window are in proportion to the devices. If any reading is
-    /// carried, they are of the devices with a new one instead, since nothing else says how many those are.
+    /// carried or any first slot is missing, they are of the devices with a new one in that slot instead, since nothing else says how many those are.
     pub spread: Spread,
 }
 
@@ -100,6 +100,12 @@ impl Totals {
     #[inline]
     pub fn with_frequency(&self) -> u32 {
         self.readings.saturating_sub(self.without_frequency)
+    }
+
+    /// How much of its devices' time is in `watt_eighths`. A device that reports faster counts in `devices` with any
+    /// one of its readings.
+    pub fn covered_eighths(&self) -> u64 {
+        u64::from(self.eighths).min(8 * u64::from(self.devices))
     }
 
     /// Whether the breakdown covers every reading.
@@ -163,7 +169,7 @@ impl std::ops::AddAssign for Totals {
     }
 }
 
-/// Adds up the planes of one feeder's window. Every device has its first slot, so only that one decides the spread.
+/// Adds up the planes of one feeder's window. Every interval has a first slot, so only that one decides the spread.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Planes {
     sums: Totals,
@@ -188,7 +194,8 @@ impl Planes {
 
     pub fn totals(&self, devices: u32) -> Totals {
         let (mut totals, all) = (Totals { devices, ..self.sums }, self.sums.breakdown.spread);
-        totals.breakdown.spread = match (self.first_slot.readings(), all.omits_carried) {
+        let omits_some = all.omits_carried || (1..devices.into()).contains(&self.first_slot.readings());
+        totals.breakdown.spread = match (self.first_slot.readings(), omits_some) {
             (0, false) => all,
             (_, false) => self.first_slot.scaled_to(all.readings()),
             // The fewest devices that can have filled the seven other slots.
@@ -275,6 +282,16 @@ mod tests {
         assert_eq!(median(&[feeder(20, 21)]), 45_000);
         assert_eq!(median(&[feeder(4, 19), feeder(16, 0)]), 50_000);
         assert_eq!(median(&[feeder(4, 21), feeder(16, 0)]), 45_000);
+    }
+
+    #[test]
+    fn a_meter_whose_first_reading_is_missing_is_not_counted_as_in_the_median() {
+        let mut planes = Planes::default();
+        planes.add(0, Counter::default().totals(&[45_000; 2]));
+        (1..8).for_each(|slot| planes.add(slot, Counter::default().totals(&[50_000; 20])));
+        let short = planes.totals(22);
+        assert!(short.has_breakdown() && short.devices_in_median() == 2);
+        assert_eq!(Totals::median_mhz([short, feeder(3, 0)].iter()), Some(50_000));
     }
 
     #[test]

@@ -300,10 +300,16 @@ impl Oracle {
     pub fn on_shown(&mut self, now: Micros, shown: &Aggregate, feeders: &[u32]) {
         let twice = self.of_window(shown.id, shown.window()).filter(|it| it.copies.doubled).count() as u64;
         let enrolled = u64::from(feeders[usize::from(shown.id)]);
+        let is_short = |eighths: u64| eighths * 10 < 8 * enrolled * 9;
+        let eighths =
+            || self.of_window(shown.id, shown.window()).map(|it| u64::from(it.row.interval.eighths()));
+        let doubled = self.of_window(shown.id, shown.window()).filter(|it| it.copies.doubled);
+        let most = doubled.map(|it| u64::from(it.row.interval.eighths())).sum::<u64>().min(8 * shown.devices);
+        let least = (shown.revision * eighths().min().unwrap_or(8)).min(most);
         let truthful = shown.revision <= twice
             && shown.enrolled == enrolled
             && shown.coverage <= shown.devices as f64 / enrolled as f64
-            && shown.partial == (shown.devices * 10 < enrolled * 9);
+            && [least, most].map(is_short).contains(&shown.partial);
         self.require(truthful, now, || format!("{twice} readings are on two disks, but it shows {shown:?}"));
         let highest = self.shown.entry((shown.id, shown.window())).or_default();
         *highest = shown.revision.max(*highest);

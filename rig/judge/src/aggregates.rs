@@ -43,6 +43,8 @@ struct Truth {
     stored: Tally,
     /// `None` where retention has deleted the readings, or some could not be read back.
     devices: Option<u64>,
+    /// See [`nordlicht_record::Stored::uncovered`].
+    uncovered: u64,
     sampled: i64,
     acked: i64,
 }
@@ -92,6 +94,7 @@ impl<'a> Aggregates<'a> {
                 let truth = truths.entry((scope, row.window)).or_default();
                 truth.stored += row.tally();
                 *truth.devices.get_or_insert(0) += row.devices;
+                truth.uncovered += row.uncovered;
             }
         }
         Self { record, windows, truths, enrolled }
@@ -400,7 +403,14 @@ fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64) -> Option<Strin
     } else if !(exact - 0.001..=exact + 1e-12).contains(&row.coverage) {
         Some(format!("states a coverage of {} for {devices} of {enrolled} devices", row.coverage))
     } else {
-        (row.partial != is_partial(devices, enrolled))
+        // A reading that it leaves out of a device that it counts is of half a window at most.
+        let of_counted = match truth.devices {
+            Some(stored) => 4 * left_out.saturating_sub(stored - devices),
+            None => 7 * devices * u64::from(truth.sampled.unsigned_abs() > devices),
+        };
+        let uncovered = [if left_out == 0 { truth.uncovered } else { 0 }, truth.uncovered + of_counted];
+        let may_be = uncovered.map(|it| is_partial((8 * devices).saturating_sub(it), 8 * enrolled));
+        (!may_be.contains(&row.partial))
             .then(|| format!("has partial = {} with {devices} of {enrolled} devices", row.partial))
     }
 }

@@ -102,6 +102,9 @@ pub struct Stored {
     pub frequency_sum_mhz: i64,
     pub checksum: u64,
     pub devices: u64,
+    /// The eighths of the window for which those devices have no reading.
+    #[serde(default)]
+    pub uncovered: u64,
     /// Readings that only one gateway held.
     pub single: u64,
     /// Readings that several gateways held, but only one that the scenario had left running.

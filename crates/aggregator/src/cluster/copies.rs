@@ -381,7 +381,15 @@ impl Copies {
 
     /// Whether a restore is known to have undone an enrolment of `windows`, of which `concerns` holds.
     pub fn has_undone(&self, windows: &Range<Window>, concerns: impl Fn(&Miscount) -> bool) -> bool {
-        self.catalogue().is_some_and(|catalogue| catalogue.recalled.miscounts(windows).any(concerns))
+        self.catalogue().is_some_and(|catalogue| {
+            catalogue.recalled.miscounts(windows).any(|it| !it.is_overstay() && concerns(it))
+        })
+    }
+
+    /// Whether any of these feeders may count readings on seats that had ended by `windows`.
+    pub fn has_overstays(&self, feeders: &[FeederId], windows: &Range<Window>) -> bool {
+        let all = self.catalogue().into_iter().flat_map(|catalogue| catalogue.recalled.miscounts(windows));
+        all.filter(|it| it.is_overstay()).any(|it| feeders.iter().any(|feeder| it.feeders.contains(feeder)))
     }
 
     /// Whether one of the `untracked` logs may have readings that a feeder's owner has yet to take.

@@ -7,7 +7,9 @@ use std::ops::Range;
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::Window;
+
+use crate::live::feed::open_from;
 
 #[derive(Clone, Copy, Default)]
 struct Word {
@@ -70,8 +72,8 @@ pub fn moved_from(
     let windows =
         Some(unconfirmed.end.minus(unconfirmed.start.0).0).filter(|it| *it > MOVED_AFTER_WINDOWS)?;
     let unheard = map.with_role(Role::Gateway).filter(|(it, _)| !is_heard(it.index)).count();
-    let backlog = if windows > BACKLOG_AFTER_WINDOWS { HORIZON_WINDOWS } else { 0 };
-    (unheard >= 2).then(|| unconfirmed.start.minus(backlog))
+    let from = if windows > BACKLOG_AFTER_WINDOWS { open_from(unconfirmed.start) } else { unconfirmed.start };
+    (unheard >= 2).then_some(from)
 }
 
 #[cfg(test)]
@@ -113,6 +115,6 @@ mod tests {
         let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let from = |now, heard| moved_from(&map, Window(9000)..Window(now), |gateway| gateway < heard);
         assert_eq!([from(9005, 3), from(9020, 4)], [None; 2]);
-        assert_eq!([from(9008, 3), from(9020, 3)], [9000, 6000].map(|it| Some(Window(it))));
+        assert_eq!([from(9008, 3), from(9020, 3)], [9000, 5750].map(|it| Some(Window(it))));
     }
 }

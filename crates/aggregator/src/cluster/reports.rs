@@ -161,7 +161,6 @@ mod tests {
     use nordlicht_core::message::lease::Voters;
     use nordlicht_core::message::member::GatewayReport;
     use nordlicht_core::{ClusterTime, NodeInfo, Settings};
-    use nordlicht_wire::HORIZON_WINDOWS;
 
     use super::*;
 
@@ -189,7 +188,7 @@ mod tests {
             cluster.moved_from(&map, (Mono(now.0), TimeBounds { earliest: now, latest: now }))
         };
         assert_eq!([moved_from(now, (cut, 1)), moved_from(cut, (now, 1))], [Window::NEVER; 2]);
-        let with_backlogs = cut.window().minus(HORIZON_WINDOWS);
+        let with_backlogs = crate::live::feed::open_from(cut.window());
         assert_eq!([moved_from(cut, (cut, 1)), moved_from(cut, (now, 2))], [with_backlogs; 2]);
     }
 }

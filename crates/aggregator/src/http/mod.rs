@@ -131,9 +131,13 @@ impl Api {
     }
 
     /// After a pause, the last view says nothing of the present.
+    fn is_fresh(&self, view: &View) -> bool {
+        self.node.now().since(view.now) < FRESH_VIEW
+    }
+
     async fn fresh_view(&self) -> Result<Arc<View>, Failure> {
         let mut views = self.views.clone();
-        let is_fresh = |view: &Arc<View>| self.node.now().since(view.now) < FRESH_VIEW;
+        let is_fresh = |view: &Arc<View>| self.is_fresh(view);
         let fresh = timeout(FRESH_VIEW_PATIENCE, views.wait_for(|view| view.as_ref().is_some_and(is_fresh)));
         let fresh = fresh.await.ok().and_then(|view| view.ok()?.clone());
         fresh.ok_or_else(|| {
@@ -203,8 +207,10 @@ fn router(api: Arc<Api>) -> Router {
     let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
     let document = Bytes::from(serde_json::to_vec(&document).expect("the document encodes"));
     // One aggregator's console calls the others. No browser sends a token unasked, so any origin may try.
-    let [key, given, unchanged] = ["idempotency-key", GIVEN_AT, IF_UNCHANGED].map(HeaderName::from_static);
-    let headers = [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given, unchanged];
+    let [key, given, unchanged, last] =
+        ["idempotency-key", GIVEN_AT, IF_UNCHANGED, windows::LAST_EVENT_ID].map(HeaderName::from_static);
+    let headers =
+        [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given, unchanged, last];
     let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
     let origins = origins.expose_headers(["etag", CLUSTER_TIME, ANSWERED_BY].map(HeaderName::from_static));
     router

@@ -1,19 +1,20 @@
 //! The current window of any regions or feeders, once or as a live stream.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, LiveEvent, Region, Revised};
 use nordlicht_core::ClusterTime;
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 use tokio::time::timeout;
 
 use super::owners::{self, Answer};
 use super::sight::Sight;
 use super::{Api, Failure, params};
-use crate::live::recent::{KEPT_WINDOWS, LIVE_WINDOWS};
+use crate::live::feed::{open_from, republished_from};
+use crate::live::recent::LIVE_WINDOWS;
 use crate::live::region_view::Response;
 use crate::query::{Question, sort};
 use crate::{Marks, View};
@@ -94,9 +95,15 @@ pub struct Stream {
     /// The first window that it has carried since it began or skipped, and the last.
     carried: Option<(Window, Window)>,
     told_at: BTreeMap<RegionId, ClusterTime>,
-    /// By region, the first window that may change after the region's last news. It begins before the stream does, since
-    /// the client may have those windows from an earlier stream.
+    /// By region, the first window that could still change when last its owner had heard all gateways. It begins before
+    /// the stream does, since the client may have those windows from an earlier stream.
     open_from: BTreeMap<RegionId, Window>,
+    /// Where the client's earlier stream had left that.
+    resumed_from: Option<Window>,
+    /// The regions whose owner has not heard all gateways since.
+    out_of_touch: BTreeSet<RegionId>,
+    /// The last id that it has given an event.
+    told_id: Option<Window>,
     behind: u64,
     /// When its last event was made, and how long the client then took over it.
     made: Instant,
@@ -105,7 +112,8 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(scope: Scope, ids: Vec<u16>) -> Self {
+    /// `last_id` is the last of the client's earlier stream.
+    pub fn new(scope: Scope, ids: Vec<u16>, last_id: Option<u64>) -> Self {
         Self {
             id: rand::random(),
             scope,
@@ -113,6 +121,9 @@ impl Stream {
             carried: None,
             told_at: BTreeMap::new(),
             open_from: BTreeMap::new(),
+            resumed_from: last_id.map(Window::of_ms),
+            out_of_touch: BTreeSet::new(),
+            told_id: None,
             behind: 0,
             made: Instant::now(),
             taken_in: Duration::ZERO,
@@ -120,11 +131,19 @@ impl Stream {
         }
     }
 
+    /// The id for the last event, unless the one before has the same: no earlier time can change unnamed.
+    pub fn new_id(&mut self) -> Option<u64> {
+        let id = self.open_from.values().copied().min();
+        id.filter(|_| std::mem::replace(&mut self.told_id, id) != id).map(Window::start_ms)
+    }
+
     /// The newest view, once that has a window which the stream has not carried.
     pub async fn next_view(&mut self, api: &Api) -> Option<Arc<View>> {
         self.taken_in = self.made.elapsed();
         let (mut views, told) = (api.views.clone(), self.carried.map(|(_, last)| last));
-        let current = |view: &View| Some(view.current_of(&view.select(self.scope, &self.ids).ok()?));
+        let current = |view: &View| {
+            Some(view.current_of(&view.select(self.scope, &self.ids).ok()?)).filter(|_| api.is_fresh(view))
+        };
         views.wait_for(|view| view.as_deref().and_then(current) > told).await.ok()?.clone()
     }
 
@@ -150,17 +169,28 @@ impl Stream {
         let (mut windows, mut revised) = (Vec::new(), Vec::new());
         for (region, Answer { part, doubted_until }) in answers {
             let is_safe = |window: Window| doubted_until < Some(window);
-            let open_from = self.open_from.entry(region).or_insert(first.minus(KEPT_WINDOWS));
+            // A client that doesn't say is taken to have been away for as long as devices keep their readings.
+            let resumed_from = self.resumed_from.unwrap_or(open_from(first.minus(HORIZON_WINDOWS)));
+            let open = self.open_from.entry(region).or_insert(resumed_from.min(open_from(first)));
             match &part {
                 Ok(part) if is_safe(oldest.max(first)) => {
                     // After a skip, the windows before `first` are left out too.
                     let starts_anew = !told_at.contains_key(&region);
                     revised.extend(part.windows.gaps.iter().map(|gap| Revised {
                         region,
-                        from: gap.from.max(open_from.start_ms()),
+                        from: gap.from.max(open.start_ms()),
                         to: gap.to.max(if starts_anew { first.start_ms() } else { 0 }),
                     }));
-                    *open_from = last.minus(KEPT_WINDOWS).max(*open_from);
+                    if !part.is_best {
+                        self.out_of_touch.insert(region);
+                    } else {
+                        // No gateway publishes again what it has settled meanwhile.
+                        let unseen = *open..republished_from(part.time.window());
+                        let unseen =
+                            Revised { region, from: unseen.start.start_ms(), to: unseen.end.start_ms() };
+                        revised.extend(self.out_of_touch.remove(&region).then_some(unseen));
+                        *open = open_from(last).max(*open);
+                    }
                     self.told_at.insert(region, part.time);
                 }
                 // What is held back or unknown is asked for again with the next event, however long that goes on.

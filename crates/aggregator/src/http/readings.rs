@@ -25,7 +25,7 @@ use super::auth::{Analyst, Viewer};
 use super::{Api, Failure, Lane, Routes, lanes, params};
 use crate::View;
 use crate::live::debt::is_up;
-use crate::live::feed::open_from;
+use crate::live::feed::open_after;
 
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -82,10 +82,11 @@ async fn readings(
     // An undone enrolment may have reinstated it on any feeder.
     let is_revoked = seats.iter().all(|(_, term)| !term.is_open());
     let enrolled_from = seated.iter().copied().min().unwrap_or(Window::NEVER);
-    let (mut sources, mut causes) = (Vec::new(), Vec::new());
+    let (mut sources, mut causes, mut terms) = (Vec::new(), Vec::new(), Vec::new());
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
         // A pair that had no notice of a forced enrolment may have saved more. No other device gets the seat.
         let held = term.from..Window::NEVER;
+        terms.push((feeder, term));
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
         causes.extend([
             copies.lack(feeder, &wanted),
@@ -119,6 +120,18 @@ async fn readings(
                     *found.entry((row.time_ms(), row, source.feeder)).or_insert(true) &= is_late;
                 }
             }
+        }
+    }
+    // A device that got no ack on a seat that had ended has sent the reading again on the next.
+    let is_seated = |feeder, window| terms.iter().any(|(of, term)| *of == feeder && term.covers(window));
+    let strays =
+        Vec::from_iter(found.keys().filter(|(_, row, feeder)| !is_seated(*feeder, row.window)).copied());
+    for stray @ (time_ms, row, _) in strays {
+        let at_that_time =
+            found.range((time_ms, Row::default(), 0)..).take_while(|((at, ..), _)| *at == time_ms);
+        let mut twins = at_that_time.filter(|((_, other, _), _)| other.values == row.values);
+        if twins.any(|((_, other, feeder), _)| is_seated(*feeder, other.window)) {
+            found.remove(&stray);
         }
     }
     // A gateway may have found damage, or lost its disk, since the sources were chosen.
@@ -171,7 +184,8 @@ async fn readings(
 async fn await_placements(caller: &Analyst, windows: &Range<Window>) -> bool {
     let asked = caller.api.node.now();
     let is_unmoved = |view: &View| {
-        windows.end <= open_from(caller.view.time.window()) || view.copies.unmoved_until >= asked
+        let until = view.copies.unmoved_until;
+        until >= asked || windows.end <= open_after(until, (view.now, view.time))
     };
     caller.see(|view| is_unmoved(view) || view.copies.may_have_moved(windows, view.time)).await;
     caller.api.view().is_ok_and(|view| is_unmoved(&view))

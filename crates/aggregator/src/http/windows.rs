@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Path, Query};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use nordlicht_api::client::Scope;
@@ -27,6 +27,7 @@ use crate::query::{Part, Question, join_commands, join_windows};
 
 const DEFAULT_PAGE: usize = 10_000;
 const MAX_PAGE: usize = 100_000;
+pub const LAST_EVENT_ID: &str = "last-event-id";
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -216,29 +217,47 @@ async fn commands(
 /// Server-sent events: each region window as it becomes current, and revisions of the last 10 seconds.
 #[utoipa::path(get, path = "/v1/regions/live", params(Ids),
     responses((status = OK, body = LiveEvent, content_type = "text/event-stream")))]
-async fn live_regions(caller: Viewer, Query(query): Query<Ids>) -> Result<Response, Failure> {
-    live(caller, Scope::Regions, params::ids(query.ids.as_deref())?).await
+async fn live_regions(
+    caller: Viewer,
+    headers: HeaderMap,
+    Query(query): Query<Ids>,
+) -> Result<Response, Failure> {
+    live(caller, &headers, Scope::Regions, params::ids(query.ids.as_deref())?).await
 }
 
 /// Server-sent events: each feeder window as it becomes current, and revisions of the last 10 seconds. Not for viewers.
 #[utoipa::path(get, path = "/v1/feeders/live", params(Ids),
     responses((status = OK, body = LiveEvent, content_type = "text/event-stream")))]
-async fn live_feeders(caller: Viewer, Query(query): Query<Ids>) -> Result<Response, Failure> {
-    live(caller, Scope::Feeders, params::ids(query.ids.as_deref())?).await
+async fn live_feeders(
+    caller: Viewer,
+    headers: HeaderMap,
+    Query(query): Query<Ids>,
+) -> Result<Response, Failure> {
+    live(caller, &headers, Scope::Feeders, params::ids(query.ids.as_deref())?).await
 }
 
 /// An event is made only when the client has taken the last, from the newest view, so nothing queues up.
-async fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure> {
+async fn live(caller: Viewer, headers: &HeaderMap, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure> {
+    let number = |id: &HeaderValue| {
+        let id = id.to_str().ok().and_then(|id| id.parse().ok());
+        id.ok_or_else(|| Failure::invalid("`Last-Event-ID` takes the last `id` of an earlier stream"))
+    };
+    let last_id = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty()).map(number).transpose()?;
     present(&caller, scope, &ids).await?;
     caller.api.admission.enter(STREAMS)?;
-    let start = (caller.api, caller.token, Stream::new(scope, ids));
+    let start = (caller.api, caller.token, Stream::new(scope, ids, last_id));
     let events = futures_util::stream::unfold(start, |(api, token, mut stream)| async move {
         let view = stream.next_view(&api).await?;
         api.honours(&view, &token).ok()?;
         let mut news = stream.event(&api, &view).await?;
         Sight::of(&token).blur(&mut news.windows);
         let small = news.windows.len() <= 200;
-        let encode = move || Event::default().json_data(news);
+        let id = stream.new_id();
+        let encode = move || {
+            Event::default()
+                .json_data(news)
+                .map(|event| id.into_iter().fold(event, |it, id| it.id(id.to_string())))
+        };
         Some((if small { encode() } else { Lane::Listings.run(encode).await }, (api, token, stream)))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())

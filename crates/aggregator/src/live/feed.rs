@@ -30,10 +30,14 @@ pub fn republished_from(window: Window) -> Window {
     settled_before(window.plus(AHEAD_WINDOWS))
 }
 
-/// The first window that may get a reading which a word of this time doesn't cover. A gateway names commits that
-/// have been under way for half a span.
+/// The first window for which any gateway may still ack a reading after `window`. Its clock may be behind.
 pub fn open_from(window: Window) -> Window {
-    window.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
+    settled_before(window.minus(AHEAD_WINDOWS))
+}
+
+/// The same after the moment `at`. Cluster time is `time` by `now`.
+pub fn open_after(at: Mono, (now, time): (Mono, ClusterTime)) -> Window {
+    open_from(time.minus(now.since(at)).window())
 }
 
 /// Where a `Publish` stands in its stream.
@@ -62,8 +66,8 @@ pub struct Feed {
     /// The same for the newest word by placements that this aggregator has.
     heard: Mono,
     watermark: Option<Watermark>,
-    /// The last time at which nothing was missing.
-    whole_at: Window,
+    /// The first window that it could still revise when last nothing was missing.
+    open_while_whole: Window,
     /// It has published every window from here on since its stream last broke.
     pub whole_from: Window,
     /// Windows before this may have been revised unheard, and the gateway no longer had them.
@@ -82,7 +86,7 @@ impl Feed {
             made: Mono(0),
             heard: Mono(0),
             watermark: None,
-            whole_at: Window(0),
+            open_while_whole: Window(0),
             whole_from: Window::NEVER,
             lost_until: Window(0),
             refill: None,
@@ -107,7 +111,7 @@ impl Feed {
         } else if let Some(done) = self.refill.take_if(|refill| refill.id == refilled) {
             if done.whole {
                 let kept_from = republished_from(window);
-                if open_from(self.whole_at) < kept_from {
+                if self.open_while_whole < kept_from {
                     self.lost_until = kept_from;
                 }
                 self.whole_from = self.lost_until;
@@ -117,7 +121,10 @@ impl Feed {
             }
         }
         if self.refill.is_none() {
-            self.whole_at = window;
+            // A gateway names the commits that have been under way for half a span.
+            let is_prompt = self.watermark.as_ref().is_some_and(|word| !word.may_withhold());
+            self.open_while_whole =
+                if is_prompt { window.minus(HORIZON_WINDOWS + SPAN_WINDOWS) } else { open_from(window) };
         }
         gap
     }
@@ -164,7 +171,7 @@ impl Feed {
     pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
         let (until, is_refilled) =
             (self.owned_until(now, window), self.whole_from <= window.minus(HORIZON_WINDOWS));
-        if is_refilled { until } else { until.min(open_from(self.whole_at)) }
+        if is_refilled { until } else { until.min(self.open_while_whole) }
     }
 
     /// Whether all that it has said has come, up to the window before this one.
@@ -218,10 +225,10 @@ impl Feed {
         }
     }
 
-    /// The same for the feeders that it owns. While it isn't heard, it may be saving backlogs of any window.
+    /// The same for the feeders that it owns. While it isn't heard, it may be acking any window that it had not settled.
     fn owned_until(&self, now: Mono, window: Window) -> Window {
-        let may_have_backlogs = self.unmarked_silence(now).is_none();
-        self.silent_from(now, window).minus(if may_have_backlogs { HORIZON_WINDOWS } else { 0 })
+        let silent_from = self.silent_from(now, window);
+        if self.unmarked_silence(now).is_some() { silent_from } else { settled_before(silent_from) }
     }
 
     /// Adds those that it leaves of a feeder that it owns.

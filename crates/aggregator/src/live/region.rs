@@ -11,7 +11,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
 use crate::cluster::copies::Copies;
 use crate::live::balancer::{Balancer, Remade, make_up};
-use crate::live::feed::LAST_PIECE_MS;
+use crate::live::feed::{LAST_PIECE_MS, open_after};
 use crate::live::feeder_loads::FeederLoads;
 use crate::live::feeds::Feeds;
 use crate::live::recall::{Recall, Signers, whole_by_fences};
@@ -99,11 +99,11 @@ impl OwnedRegion {
         self.recent.reach(window, window.plus(AHEAD_WINDOWS));
     }
 
-    /// Returns false if the command's window is not in memory.
-    pub fn on_issued(&mut self, now: Mono, from: NodeId, issued: &Issued) -> bool {
+    /// It was signed `at` that moment. Returns false if its window is not in memory.
+    pub fn on_issued(&mut self, at: Mono, from: NodeId, issued: &Issued) -> bool {
         let command = Logged::new(from, issued);
         if self.newest.as_ref().is_none_or(|(_, newest)| command.fence > newest.fence) {
-            (self.newest, self.standing) = (Some((now, command.clone())), issued.standing.clone().into());
+            (self.newest, self.standing) = (Some((at, command.clone())), issued.standing.clone().into());
         }
         self.log(command)
     }
@@ -116,9 +116,15 @@ impl OwnedRegion {
         self.recent.log(command)
     }
 
-    pub fn on_recalled(&mut self, from: NodeId, windows: Range<Window>, issued: &[Issued]) {
+    pub fn on_recalled(
+        &mut self,
+        (now, time): (Mono, ClusterTime),
+        from: NodeId,
+        windows: Range<Window>,
+        issued: &[Issued],
+    ) {
         for issued in issued {
-            self.log(Logged::new(from, issued));
+            self.on_issued(Mono(now.0.saturating_sub(time.0.saturating_sub(issued.time.0))), from, issued);
         }
         let whole = self.recall.on_recalled(from, windows, issued).collect();
         self.mark_logged(whole);
@@ -204,6 +210,7 @@ impl OwnedRegion {
         roster: Arc<Roster>,
         copies: Arc<Copies>,
     ) -> RegionView {
+        let acks_counted_to = self.acks_counted_to(now, time);
         RegionView {
             id: self.id,
             time,
@@ -223,7 +230,8 @@ impl OwnedRegion {
             standing: self.standing.clone(),
             recent_headroom: self.balancer.recent_headroom.clone(),
             loads: self.loads.last.clone(),
-            acks_counted_to: self.acks_counted_to(now, time),
+            acks_counted_to,
+            open_from: open_after(acks_counted_to, (now, time)),
         }
     }
 
@@ -255,13 +263,12 @@ impl OwnedRegion {
         all
     }
 
-    /// Whether a window has settled early: no feeder is partial, and readings cover 99% of the region. It goes by the
-    /// time that they cover, since a device that reports faster counts in `devices` with its first reading.
+    /// Whether a window has settled early: no feeder is partial, and readings cover 99% of the region.
     fn is_in(&self, window: Window) -> bool {
         let Some(row) = self.recent.row(window) else { return false };
         let (mut all_covered, mut all_expected) = (0, 0);
         for (place, enrolled) in self.enrolled.all_at(window).enumerate() {
-            let covered = u64::from(row.cell(place).eighths).min(8 * u64::from(row.cell(place).devices));
+            let covered = row.cell(place).covered_eighths();
             let expected = 8 * enrolled;
             if expected > 0 && is_partial(covered, expected) {
                 return false;

@@ -9,6 +9,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, MarkedLoad, StaleCause, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::message::control::Standing;
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, Roster, Settings, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -32,8 +33,8 @@ const LIFTED_AT_ONCE: usize = 200;
 /// Or so many for each of its feeders, if that is more. Marks then go four times as fast as they came.
 const LIFTED_OF_EACH: usize = 4;
 
-pub fn is_partial(devices: u64, enrolled: u64) -> bool {
-    enrolled == 0 || devices * 10 < enrolled * 9
+pub fn is_partial(part: u64, whole: u64) -> bool {
+    whole == 0 || part * 10 < whole * 9
 }
 
 pub struct RegionView {
@@ -61,6 +62,8 @@ pub struct RegionView {
     pub(crate) loads: LastLoads,
     /// A window that is not stale has every reading that was acked before this time.
     pub acks_counted_to: Mono,
+    /// Those that were acked since are of this window, or a later one.
+    pub(crate) open_from: Window,
     pub(crate) cache: Cache,
 }
 
@@ -225,17 +228,18 @@ impl RegionView {
         news
     }
 
-    /// The range that holds every window before `end` which has gained readings since the view `old`.
-    /// Without such a view, any window may have.
-    pub fn revised_since(&self, old: Option<&Self>, end: Window) -> Option<Range<Window>> {
+    /// The range that holds every window which has gained readings since the view `old`, and which [`Self::news`] leaves out:
+    /// those before `end`, and those before `first` that `old` didn't know. Without such a view, any window may have.
+    pub fn revised_since(&self, old: Option<&Self>, (end, first): (Window, Window)) -> Option<Range<Window>> {
         let Some(old) = old.filter(|old| old.started == self.started) else { return Some(Window(0)..end) };
         let mut revised = self.chunks.iter().flat_map(|(number, held)| {
             let before = old.chunks.get(number).map(|held| &held.edits).filter(|edits| **edits != held.edits);
             let rows = before.into_iter().flatten().zip(&held.edits).zip(held.chunk.key.row_starts());
             rows.filter(|((before, now), window)| before != now && *window < end).map(|(_, window)| window)
         });
-        let first = revised.next()?;
-        Some(first..revised.last().unwrap_or(first).plus(1))
+        let edited = revised.next().map(|oldest| oldest..revised.last().unwrap_or(oldest).plus(1));
+        let uncovered = Some(self.known_from..old.known_from.min(first.max(end))).filter(|it| !it.is_empty());
+        edited.into_iter().chain(uncovered).reduce(|a, b| hull(&a, &b))
     }
 
     /// Some of the `marked` windows whose marks have no cause any more, oldest first.
@@ -331,7 +335,9 @@ impl RegionView {
             let is_uncompared = !is_counted && self.copies.awaits_comparison(&windows);
             let roster = match is_uncompared || self.may_be_undone(group, &windows, &found.row) {
                 true => Some(StaleCause::Restore),
-                false => (windows.end > self.roster_until).then_some(StaleCause::Roster),
+                false => (windows.end > self.roster_until
+                    || self.copies.has_overstays(&self.feeders[group.places.clone()], &windows))
+                .then_some(StaleCause::Roster),
             };
             let mut least = if is_counted { Certainty::Final } else { Certainty::Open };
             // Without any doubt, one feeder stands for all whose count is plausible.
@@ -376,7 +382,7 @@ impl RegionView {
                 window_start: windows.start.start_ms(),
                 window_end: windows.end.start_ms(),
                 coverage: share(devices, enrolled),
-                partial: is_partial(devices, enrolled),
+                partial: is_partial(cells.iter().map(Totals::covered_eighths).sum(), 8 * enrolled),
                 stale: stale_cause.is_some(),
                 stale_cause,
                 time_unsure: self.map.settings.is_time_unsure(&windows),
@@ -460,7 +466,7 @@ pub struct Response {
     pub dispatch_missed: bool,
     /// The devices are measured not to give what the products and a stream ask, beyond the errors of their baselines.
     pub products_missed: bool,
-    /// Feeders with devices whose coverage is below 90%.
+    /// Feeders with devices whose window is partial.
     pub partial_feeders: usize,
     /// Whether the dispatch is known to be met, and the products. Between aggregators, these follow all parts of an answer.
     #[serde(skip)]

@@ -23,10 +23,10 @@ impl RegionView {
     fn find_response(&self, window: Window) -> Response {
         let command = self.newest.as_ref().filter(|(age, _)| *age < FRESH).map(|(_, command)| command);
         let is_partial = |&(place, enrolled): &(usize, u64)| {
-            let devices = self.held(window).map_or(0, |row| row.cell(place).devices);
-            enrolled > 0 && is_partial(devices.into(), enrolled)
+            let covered = self.held(window).map_or(0, |row| row.cell(place).covered_eighths());
+            enrolled > 0 && is_partial(covered, 8 * enrolled)
         };
-        let commands_stale = command.is_none() && !self.has_whole_log_lately();
+        let commands_stale = command.is_none() && !self.has_empty_log_lately();
         let verdicts = match command.map(|it| it.dispatch_w as f64) {
             Some(dispatch_w) => [self.dispatch_verdict(dispatch_w), self.products_verdict(dispatch_w)],
             None if commands_stale => [Verdict::Unconfirmed; 2],
@@ -48,10 +48,15 @@ impl RegionView {
         }
     }
 
-    /// Of the time in which a command would count as the newest, as far as that has settled.
-    fn has_whole_log_lately(&self) -> bool {
+    /// Whether the log shows that none was signed while a command would count as the newest, as far as that has settled.
+    fn has_empty_log_lately(&self) -> bool {
+        let is_later = |it: &Logged| self.newest.as_ref().is_none_or(|(_, newest)| it.fence > newest.fence);
+        let has_no_later = |window| self.held(window).is_none_or(|row| !row.commands.iter().any(is_later));
         let mut ago = UNSETTLED_LOG_WINDOWS..=Window::of_ms(FRESH.as_millis() as u64).0;
-        ago.all(|ago| self.is_logged(self.time.window().minus(ago)))
+        ago.all(|ago| {
+            let window = self.time.window().minus(ago);
+            self.is_logged(window) && has_no_later(window)
+        })
     }
 
     /// Whether most of the headroom that is heard has followed no command for a second, though none was told not to.

@@ -11,7 +11,6 @@ use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HistoryStore;
-use crate::live::feed::open_from;
 use crate::live::recent::LIVE_WINDOWS;
 use crate::live::region_view::{Group, RegionView, Response};
 use crate::query::reader::Reader;
@@ -136,8 +135,10 @@ impl Question {
     /// Whether it is for a time range to which the gateways may have acked readings before `asked` that this view has
     /// neither counted nor marked as lacking. No ack waits for an aggregator, so the question does.
     pub fn awaits_acks(&self, view: &RegionView, asked: Mono) -> bool {
-        matches!(self, Self::Windows { range, .. } if range.end > open_from(view.time.window()))
-            && view.acks_counted_to < asked
+        let Self::Windows { range, step, .. } = self else { return false };
+        // The answer's last window may reach beyond the range.
+        let end = range.end.0.div_ceil(step.windows()).saturating_mul(step.windows());
+        end > view.open_from.0 && view.acks_counted_to < asked
     }
 
     pub fn answer(
@@ -166,7 +167,8 @@ impl Question {
                 let from = last.minus(LIVE_WINDOWS).max(if before.is_some() { Window(0) } else { first });
                 part.windows.windows = view.news(&groups, (from..last.plus(1), first), before);
                 part.windows.windows.extend(view.lifted(&groups, &marked));
-                let revised = view.revised_since(before.map(|(old, ..)| old), last.minus(LIVE_WINDOWS));
+                let revised =
+                    view.revised_since(before.map(|(old, ..)| old), (last.minus(LIVE_WINDOWS), first));
                 part.windows.gaps.extend(revised.map(|windows| Gap {
                     region: view.id,
                     from: windows.start.start_ms(),

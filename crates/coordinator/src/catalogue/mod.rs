@@ -13,13 +13,14 @@ mod sealing;
 mod tenures;
 mod uploads;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use comparisons::Comparisons;
 use gateways::Gateways;
 use inventories::{Inventories, Told};
 use mending::Mending;
-use nordlicht_core::catalogue::{Change, Edit};
+use nordlicht_core::catalogue::{Change, Edit, Miscount, Undone};
 use nordlicht_core::message::member::{AgreedFrom, GatewayReport};
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
@@ -72,6 +73,10 @@ impl Thresholds {
     }
 }
 
+fn lacking_overstays(cluster: &Cluster, miscounts: Vec<Miscount>) -> Option<Change> {
+    cluster.catalogue.lacking_undone(Undone { times: Vec::new(), miscounts }).map(Change::Undone)
+}
+
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
@@ -80,6 +85,8 @@ pub struct History {
     memos: Memos,
     keepers: Keepers,
     log_ends: LogEnds,
+    /// By the gateway that has told of it.
+    overstays: BTreeMap<u16, Miscount>,
     /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
@@ -105,6 +112,7 @@ impl History {
             memos: Memos::default(),
             keepers: Keepers::default(),
             log_ends: LogEnds::default(),
+            overstays: BTreeMap::new(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -161,6 +169,14 @@ impl History {
                     },
                 );
                 self.gateways.on_inventory(from.index, stamp, files);
+            }
+            (Role::Gateway, SealedMessage::Overstayed { feeders, windows }) => {
+                let told = Miscount::overstay(feeders.clone(), windows.clone());
+                if lacking_overstays(cluster, vec![told.clone()]).is_some() {
+                    self.overstays.insert(from.index, told);
+                } else {
+                    out.send(from, Message::Sealed(SealedMessage::Overstayed { feeders, windows }));
+                }
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
                 if let Some(update) = cluster.catalogue.update(after) {
@@ -242,6 +258,10 @@ impl History {
                 &self.log_ends,
                 self.thresholds.limits.archive_after.is_some(),
             );
+            changes.extend(lacking_overstays(
+                cluster,
+                std::mem::take(&mut self.overstays).into_values().collect(),
+            ));
             sealing::adopt_unlisted(catalogue, &states, &mut changes);
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
             if self.sealing.is_hurried(at, catalogue) {

@@ -50,13 +50,22 @@ pub struct ListNews {
 pub struct Miscount {
     pub windows: Range<Window>,
     pub feeders: BTreeSet<FeederId>,
-    /// Those of the `feeders`, some of which the roster may lack.
+    /// Those of the `feeders`, some of which the roster may lack. An [overstay](Self::overstay) has none.
     pub regions: BTreeSet<RegionId>,
     /// The `feeders` whose devices may have readings on seats that the roster doesn't give them.
     pub reseated: BTreeSet<FeederId>,
 }
 
 impl Miscount {
+    /// After a forced enrolment, devices went on reporting on seats that had ended. No restore has a part in that.
+    pub fn overstay(feeders: BTreeSet<FeederId>, windows: Range<Window>) -> Self {
+        Self { windows, feeders, ..Self::default() }
+    }
+
+    pub fn is_overstay(&self) -> bool {
+        self.regions.is_empty() && !self.feeders.contains(&Self::EVERY_FEEDER)
+    }
+
     /// Whether the roster has got the true counts of that time. It gets those of all feeders at once.
     pub fn is_recounted(&self, roster: &Roster) -> bool {
         let ends = [self.feeders.first(), self.feeders.last()];

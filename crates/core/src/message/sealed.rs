@@ -73,6 +73,12 @@ pub enum SealedMessage {
         saved: Option<MemoId>,
         all: Vec<Bytes>,
     },
+    /// Gateway to coordinator: in these windows, these feeders may have readings on seats that had ended. The same
+    /// comes back once the catalogue marks them.
+    Overstayed {
+        feeders: std::collections::BTreeSet<FeederId>,
+        windows: Range<Window>,
+    },
 }
 
 /// Keeps the place of a kind of message that is no longer sent. One that arrives is dropped, as any that doesn't decode.

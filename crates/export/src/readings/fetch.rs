@@ -90,7 +90,7 @@ pub fn placements_in_reach(client: &Client, windows: &Range<Window>) -> Result<P
 }
 
 /// The gateways that have the feeders' readings of these windows between them.
-fn holders(client: &Client, feeders: &[FeederId], windows: &Range<Window>) -> Result<BTreeSet<u16>> {
+pub fn holders(client: &Client, feeders: &[FeederId], windows: &Range<Window>) -> Result<BTreeSet<u16>> {
     let placements = placements_in_reach(client, windows)?.feeders;
     let named = feeders.iter().filter_map(|&feeder| placements.get(usize::from(feeder)));
     Ok(named.flat_map(|placement| placement.read_from.iter().copied()).collect())

@@ -3,6 +3,7 @@
 pub mod check;
 pub mod fetch;
 mod plan;
+pub mod twins;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,10 +16,11 @@ use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::Client;
 use nordlicht_api::moment;
 use nordlicht_api::reply::Placements;
-use nordlicht_core::roster::Roll;
+use nordlicht_core::roster::{Roll, Term};
 use nordlicht_store::Block;
 use nordlicht_wire::{DeviceId, FeederId, SeatId, Window};
 use plan::Plan;
+use twins::Twins;
 
 use crate::caveats::{Caveat, Caveats};
 use crate::omissions::Omissions;
@@ -197,14 +199,15 @@ impl Export<'_> {
         batch: &mut Batch<Reading>,
         doubts: &mut Doubts,
     ) -> Result<()> {
-        let mut rows = Vec::new();
+        let (mut rows, mut twins) =
+            (Vec::new(), Twins::new(self.client, &self.selection.roster, windows.clone()));
         for block in blocks {
             let feeder = block.feeder();
             let roll = &self.selection.roster.feeders()[usize::from(feeder)];
             rows.clear();
             block.rows(&mut rows)?;
             for &row in rows.iter().filter(|row| windows.contains(&row.window)) {
-                let Some((device, is_sure)) = device_of(roll, row.seat, row.window) else {
+                let Some((device, term)) = device_of(roll, row.seat) else {
                     ensure!(
                         self.selection.allow_missing,
                         "the roster lacks seat {} of feeder {feeder}; try again. After a restore, send the enrolments \
@@ -214,6 +217,10 @@ impl Export<'_> {
                     doubts.unseated += 1;
                     continue;
                 };
+                if row.window >= term.until && twins.is_saved_on_right_seat(device, row)? {
+                    continue;
+                }
+                let is_sure = row.window >= term.from;
                 ensure!(
                     is_sure || self.selection.allow_missing,
                     "seat {} of feeder {feeder} has a reading of {}, before device {device} was enrolled on it. The \
@@ -230,10 +237,10 @@ impl Export<'_> {
     }
 }
 
-/// The device on a reading's seat, and whether the seat was its own by then.
-fn device_of(roll: &Roll, seat: SeatId, window: Window) -> Option<(DeviceId, bool)> {
+/// The device on a seat, and when the seat was its own.
+fn device_of(roll: &Roll, seat: SeatId) -> Option<(DeviceId, Term)> {
     let table = roll.table()?;
-    Some((table.device(seat)?, window >= table.term(seat)?.from))
+    Some((table.device(seat)?, table.term(seat)?))
 }
 
 #[cfg(test)]
@@ -246,8 +253,9 @@ mod tests {
     fn a_reading_from_before_its_seat_was_given_out_is_not_surely_that_devices() {
         let roll =
             Roll::new(0, SeatTable::default().changed([70, 9].into_iter().collect(), &[], Window(100)));
-        let found =
-            [(1, 99), (1, 100), (2, 100)].map(|(seat, window)| device_of(&roll, seat, Window(window)));
+        let found = [(1, 99), (1, 100), (2, 100)].map(|(seat, window)| {
+            device_of(&roll, seat).map(|(device, term)| (device, term.covers(Window(window))))
+        });
         assert_eq!(found, [Some((9, false)), Some((9, true)), None]);
     }
 }

@@ -4,7 +4,7 @@ use nordlicht_core::message::copy::{Batch, Comparison};
 use nordlicht_core::message::roster::vouched_until;
 use nordlicht_core::{Mono, Outbox};
 use nordlicht_store::Block;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 
@@ -16,7 +16,13 @@ impl Gateway {
             self.seating.vouching.on_roster(roster.version);
         }
         self.seating.vouching.tick(now, self.me, map, out);
+        if self.saved_roster.fits() && self.seating.to_enrol.is_empty() {
+            self.seating.overstays.search(roster, &self.feeders);
+            self.seating.overstays.tell(now, map, out);
+        }
         let Some(until) = self.seating.vouching.news(map, roster.version) else { return };
+        let confirmed = &mut self.seating.overstays.confirmed_until;
+        *confirmed = Some(until).filter(|until| *until > Window(0)).max(*confirmed);
         for owned in self.feeders.all_taking() {
             if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
                 owned.vouched.extend(until, Default::default());

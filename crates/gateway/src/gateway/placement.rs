@@ -74,6 +74,9 @@ impl Gateway {
             return;
         }
         let (map, roster) = (Arc::clone(map), Arc::clone(roster));
+        if self.view.as_ref().is_none_or(|(_, was)| !Arc::ptr_eq(was, &roster)) {
+            self.seating.overstays.on_roster(&roster, &mut self.feeders);
+        }
         let old = self.view.replace((Arc::clone(&map), Arc::clone(&roster))).map(|(old, _)| old);
         match &old {
             Some(old) => self.formers.on_map(self.me.index, (old, &map), time.window()),

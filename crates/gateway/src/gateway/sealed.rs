@@ -26,6 +26,9 @@ impl Gateway {
                 }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
             }
+            (Role::Coordinator, SealedMessage::Overstayed { feeders, windows }, _) => {
+                self.seating.overstays.on_marked(feeders, windows);
+            }
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });
             }

@@ -113,7 +113,7 @@ impl Union {
     fn window(&self, index: usize, planes: &[Vec<Held>], uses: &mut [u64]) -> Stored {
         let mut tally = Tally::default();
         let mut present = vec![false; planes.iter().map(Vec::len).max().unwrap_or(0)];
-        let mut conflicts = 0;
+        let (mut conflicts, mut eighths) = (0, 0);
         for (slot, plane) in (0..).zip(planes) {
             let at = index * SLOTS + usize::from(slot);
             let others = self.conflicts.range((at, 0)..(at + 1, 0));
@@ -122,9 +122,11 @@ impl Union {
             for (seat, held) in (0..).zip(plane).filter(|(_, held)| held.holding != 0).chain(others) {
                 tally += Tally::of(&Entry { seat, slot, interval: held.interval, values: held.values });
                 present[seat as usize] = true;
+                eighths += u64::from(held.interval.eighths());
                 uses[held.holding as usize] += 1;
             }
         }
+        let devices = present.iter().filter(|present| **present).count() as u64;
         let mut stored = Stored {
             feeder: self.feeder,
             window: self.first_window + index as u64,
@@ -132,7 +134,8 @@ impl Union {
             watt_eighths: tally.watt_eighths,
             frequency_sum_mhz: tally.frequency_sum_mhz,
             checksum: tally.checksum,
-            devices: present.iter().filter(|present| **present).count() as u64,
+            devices,
+            uncovered: (8 * devices).saturating_sub(eighths),
             conflicts,
             ..Stored::default()
         };

@@ -1,6 +1,7 @@
 //! Whose a seat is, and what to answer if a frame's seat isn't its device's or this gateway's.
 
 pub mod misseated;
+pub mod overstays;
 pub mod strays;
 pub mod vouching;
 
@@ -15,5 +16,6 @@ pub struct Seating {
     pub to_enrol: VecDeque<FeederId>,
     pub vouching: vouching::Vouching,
     pub misseated: misseated::Misseated,
+    pub overstays: overstays::Overstays,
     pub strays: strays::Strays,
 }
