@@ -12,4 +12,4 @@
 
 **Cost:** such a count takes two gateways' time, and their answer has a new field.
 
-**Left:** until the sealing, those windows can count unacked readings that only one disk has. Sealing keeps them. If that disk is lost first, the final count [drops them](final-counts-readings-of-a-lost-disk.md).
+**Left:** until the sealing, those windows [count only what both logs have](windows-count-one-disk.md), if both run. Sealing keeps the rest. If that disk is lost first, the final count [drops them](final-counts-readings-of-a-lost-disk.md).

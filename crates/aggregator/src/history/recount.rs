@@ -13,8 +13,9 @@ use nordlicht_api::reply::{StaleCause, Step};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::{self, QueryMessage};
+use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::ranges::{hull, overlap, without};
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
 use nordlicht_wire::{FeederId, Window};
 
 use super::RegionFiles;
@@ -59,6 +60,8 @@ struct Count {
     grade: Grade,
     /// The places of the feeders that are counted in full, as far as their readings are in reach.
     covered: Vec<usize>,
+    /// The feeders that are counted from two logs, each with the first answer once that has come.
+    paired: BTreeMap<FeederId, Option<Vec<FeederWindow>>>,
     /// What each gateway has yet to answer.
     awaited: BTreeMap<u16, query::Recount>,
     /// Set if one has not had what the catalogue says.
@@ -265,15 +268,16 @@ impl Recount {
         if !is_sound {
             return;
         }
-        let key = count.chunk.key;
         // This replica of the catalogue may be behind a trim or a move.
         let pause = if from.index == ARCHIVE { RETRY_AFTER } else { REVIEW_EVERY };
         count.retry_after = count.retry_after.max(answer.windows.is_none().then_some(pause));
+        let mut by_feeder = BTreeMap::from_iter(answer.question.feeders.iter().map(|it| (*it, Vec::new())));
         for new in answer.windows.iter().flatten().filter(|new| count.windows.contains(&new.window)) {
-            if let Ok(place) = self.feeders.binary_search(&new.feeder) {
-                let row = Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1);
-                row.widen(self.feeders.len());
-                row.revise(place, new.totals);
+            by_feeder.entry(new.feeder).or_default().push(*new);
+        }
+        for (feeder, counted) in by_feeder {
+            if let Ok(place) = self.feeders.binary_search(&feeder) {
+                count.take((feeder, place, self.feeders.len()), counted);
             }
         }
         count.awaited.remove(&from.index);
@@ -535,6 +539,16 @@ impl Recount {
                 gateways =
                     Vec::from_iter(copies.present().filter(|it| sets.iter().any(|set| set.contains(it))));
             }
+            // A log may also have readings that never reached the other, and so were not acked.
+            let has_all = |it: &u16| !gateways.contains(it) && sets.iter().all(|set| set.contains(it));
+            if is_covered
+                && !is_sealed
+                && gateways.len() == 1
+                && let Some(other) = copies.present().find(has_all)
+            {
+                gateways.push(other);
+                count.paired.insert(feeder, None);
+            }
             for gateway in gateways {
                 let question = count.awaited.entry(gateway).or_default();
                 question.span = count.chunk.key.number;
@@ -557,16 +571,43 @@ impl Recount {
 
 impl Count {
     fn new(key: ChunkKey) -> Self {
-        let (covered, awaited, retry_after, asked, patience) = Default::default();
+        let (covered, paired, awaited, retry_after, asked, patience) = Default::default();
         Self {
             chunk: Chunk::empty(key),
             windows: key.windows(),
             grade: Grade::Final,
             covered,
+            paired,
             awaited,
             retry_after,
             asked,
             patience,
+        }
+    }
+
+    /// Takes one gateway's count of a feeder, which has this `place` among so many `places`. Where two logs differ, the
+    /// lower count stands, and is stale until they have been sealed into one file.
+    fn take(&mut self, (feeder, place, places): (FeederId, usize, usize), counted: Vec<FeederWindow>) {
+        let other = match self.paired.get_mut(&feeder) {
+            Some(first @ None) => return *first = Some(counted),
+            Some(Some(first)) => first,
+            None => &counted,
+        };
+        let mut both = BTreeMap::<_, [Totals; 2]>::new();
+        for (side, all) in [&counted, other].into_iter().enumerate() {
+            all.iter().for_each(|it| both.entry(it.window).or_default()[side] = it.totals);
+        }
+        for (window, [one, other]) in both {
+            let (grade, row) = &mut self.chunk.rows[self.chunk.key.row_of(window)];
+            let row = Arc::make_mut(row);
+            row.widen(places);
+            row.revise(place, if one.readings <= other.readings { one } else { other });
+            let sums = |it: Totals| (it.readings, it.watt_eighths, it.frequency_sum_mhz);
+            if sums(one) != sums(other) {
+                let is_sound =
+                    |it: &usize| *it != place && (*grade >= Grade::Open || row.sound.contains(*it));
+                (row.sound, *grade) = ((0..places).filter(is_sound).collect(), Grade::Stale);
+            }
         }
     }
 
@@ -600,8 +641,6 @@ impl Count {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::Totals;
-
     use super::*;
 
     #[test]
