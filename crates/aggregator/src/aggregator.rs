@@ -136,8 +136,8 @@ impl Aggregator {
                 self.cluster.on_catalogue(now, from, *update, out);
             }
             (Role::Controller, Message::Control(ControlMessage::Issued(issued))) => {
-                if let Some(region) = self.follow(now).and(self.regions.get_mut(&issued.region)) {
-                    let logged = region.on_issued(now, from, &issued);
+                if let Some((time, region)) = self.follow(now).zip(self.regions.get_mut(&issued.region)) {
+                    let logged = region.on_issued((now, time), from, &issued);
                     self.counters.commands_logged += u64::from(logged);
                     self.counters.commands_out_of_range += u64::from(!logged);
                 }
@@ -370,7 +370,7 @@ impl Aggregator {
         let stated = report.gateway.as_ref().map(|it| it.time).or(by_roster);
         let made =
             report.reached.made.0.or(stated.map(Made::at)).and_then(|made| self.member.when(now, made));
-        let made = made.unwrap_or_default();
+        let made = made.unwrap_or(now);
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
             self.access.on_report((made, time), (self.me, from), &report, map);
             // The sender's clock may be ahead.

@@ -148,13 +148,20 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 let room = MAX_REPEATED - waiting.len();
                 waiting.extend(aggregator.take_repeated(room));
             }
-            if aggregator.member().report_due(now) {
-                aggregator.report(now, report(&node, &store, &api), &mut out);
-            }
-            let is_behind = now < caught_up_by && aggregator.doubts_roster(now);
-            if !is_behind && (now >= next_view || aggregator.current() != shown) {
+            // A report says which tokens it refuses, and those are the view's.
+            let settings = aggregator.member().map().map(|map| map.settings.version);
+            let has_old_settings =
+                || views.borrow().as_ref().is_some_and(|view| Some(view.map.settings.version) != settings);
+            let (must_report, is_behind) =
+                (aggregator.member().report_due(now), now < caught_up_by && aggregator.doubts_roster(now));
+            if !is_behind
+                && (now >= next_view || aggregator.current() != shown || must_report && has_old_settings())
+            {
                 (next_view, shown) = (now + VIEW_EVERY, aggregator.current());
                 views.send_replace(aggregator.view(now).map(Arc::new));
+            }
+            if must_report && !has_old_settings() {
+                aggregator.report(now, report(&node, &store, &api), &mut out);
             }
         }
         if let Some(map) = aggregator.member().map() {
@@ -168,7 +175,10 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     node.flush(&mut out);
     _ = jobs.send(Job::Save(unsaved));
     drop(jobs);
-    history.join().map_err(|_| anyhow::anyhow!("the history thread panicked"))
+    let joined = history.join();
+    // The requests that wait for a later view must not be answered from the last.
+    views.send_replace(None);
+    joined.map_err(|_| anyhow::anyhow!("the history thread panicked"))
 }
 
 fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {

@@ -33,11 +33,12 @@ const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Default)]
 pub struct Cluster {
+    /// Each with the earliest that it can have been made: it may have waited in a socket.
     pub reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
-    /// Those with a gateway's part, which has no counters.
+    /// Those with a gateway's part, which has no counters, and when they came.
     pub gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
-    /// The earliest that each node can have made its last report. Of a gateway's, only those in `gateways` count.
-    pub made: BTreeMap<NodeId, Mono>,
+    /// The earliest that each of those can have been made.
+    made: BTreeMap<NodeId, Mono>,
     pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     /// Why the leader gives these nodes no map, and when it last said so.
     pub waits: BTreeMap<NodeId, (Mono, Wait)>,
@@ -51,11 +52,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn on_report(&mut self, (now, made): (Mono, Mono), from: NodeId, report: Report) {
-        if report.gateway.is_some() == (from.role == Role::Gateway) {
+        if report.gateway.is_some() {
             self.made.insert(from, made);
+            self.gateways.insert(from, (now, Arc::new(report)));
+        } else {
+            self.reports.insert(from, (made, Arc::new(report)));
         }
-        let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
-        kind.insert(from, (now, Arc::new(report)));
     }
 
     /// Why a node that runs gets no map. A report since then shows that the wait is over.

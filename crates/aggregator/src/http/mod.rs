@@ -126,6 +126,7 @@ impl Api {
             Some(wait) => {
                 Failure::unavailable(format!("{} {}", self.node.id, wait.advice(self.node.id.role)))
             }
+            None if self.views.has_changed().is_err() => Failure::unavailable("this aggregator is stopping"),
             None => Failure::unavailable("this aggregator has not yet heard from the coordinators"),
         })
     }

@@ -284,15 +284,20 @@ async fn revoke_token(caller: Admin, Path(id): Path<String>) -> Outcome {
     let done = give(caller, Order::RevokeToken { id }).await?;
     let mut has_spread = async |far: Spread, patience| {
         let reached = views.wait_for(|view| view.as_ref().is_some_and(|view| view.spread_of(id) >= far));
-        tokio::time::timeout(patience, reached).await.is_ok()
+        let reached = tokio::time::timeout(patience, reached).await.ok().transpose();
+        reached.map(|view| view.is_some()).map_err(|_| {
+            Failure::unavailable(
+                "the revocation is saved, but this aggregator is stopping; repeat the order to check",
+            )
+        })
     };
-    if !has_spread(Spread::Majorities, SPREAD_PATIENCE).await {
+    if !has_spread(Spread::Majorities, SPREAD_PATIENCE).await? {
         return Err(Failure::unavailable(
             "the revocation is saved, but too few nodes have heard of it, so an aggregator that is cut off with \
              the rest may honour the token until it is back in touch; repeat the order to check",
         ));
     }
-    has_spread(Spread::Everywhere, TRUST).await;
+    has_spread(Spread::Everywhere, TRUST).await?;
     Ok(done)
 }
 

@@ -50,7 +50,7 @@ pub struct OwnedRegion {
     /// No such pair had acked anything by this time.
     pub unmoved_until: Mono,
     pub current: Window,
-    /// The command with the highest fence, and when it came.
+    /// The command with the highest fence, and when it was signed.
     newest: Option<(Mono, Logged)>,
     standing: Arc<Standing>,
 }
@@ -99,8 +99,9 @@ impl OwnedRegion {
         self.recent.reach(window, window.plus(AHEAD_WINDOWS));
     }
 
-    /// It was signed `at` that moment. Returns false if its window is not in memory.
-    pub fn on_issued(&mut self, at: Mono, from: NodeId, issued: &Issued) -> bool {
+    /// Returns false if the command's window is not in memory.
+    pub fn on_issued(&mut self, (now, time): (Mono, ClusterTime), from: NodeId, issued: &Issued) -> bool {
+        let at = Mono(now.0.saturating_sub(time.0.saturating_sub(issued.time.0)));
         let command = Logged::new(from, issued);
         if self.newest.as_ref().is_none_or(|(_, newest)| command.fence > newest.fence) {
             (self.newest, self.standing) = (Some((at, command.clone())), issued.standing.clone().into());
@@ -124,7 +125,7 @@ impl OwnedRegion {
         issued: &[Issued],
     ) {
         for issued in issued {
-            self.on_issued(Mono(now.0.saturating_sub(time.0.saturating_sub(issued.time.0))), from, issued);
+            self.on_issued((now, time), from, issued);
         }
         let whole = self.recall.on_recalled(from, windows, issued).collect();
         self.mark_logged(whole);

@@ -54,7 +54,7 @@ pub struct RegionView {
     pub(crate) doubts: RegionDoubts,
     pub(crate) started: Window,
     pub(crate) known_from: Window,
-    /// The command with the highest fence, and how long ago it came.
+    /// The command with the highest fence, and how long ago it was signed.
     pub(crate) newest: Option<(Duration, Logged)>,
     /// What the controller said with it.
     pub(crate) standing: Arc<Standing>,

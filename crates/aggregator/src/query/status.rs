@@ -61,9 +61,9 @@ impl View {
         });
         let is_late = |word: &Mono| asked.0 >= word.0 + LATE_WORD_US;
         let mut controllers =
-            self.map.with_role(Role::Controller).filter_map(|(it, _)| self.cluster.made.get(&it));
+            self.map.with_role(Role::Controller).filter_map(|(it, _)| self.cluster.reports.get(&it));
         is_late(&self.bounds.no_later_than(vouched.unwrap_or_default().max(self.copies.current_at), self.now))
-            && (self.hears_coordinators() || controllers.any(is_late))
+            && (self.hears_coordinators() || controllers.any(|(made, _)| is_late(made)))
             && !self.doubts_settings()
     }
 
