@@ -7,13 +7,14 @@ revoked with --force. None of the 10 that stay enrolled ever reports. In the con
 import re
 import time
 from datetime import datetime
+from functools import partial
 
 from harness import wait_for
 from harness.meters import Meters
 from harness.network import cut, heal
 from harness.readings import pair
 
-from ..case import Stage, Wrong, case, case_by_name, verdict
+from ..case import Stage, Wrong, case, verdict
 from .metered import started, windows
 
 SIZES = [20]
@@ -24,7 +25,7 @@ def revoked_devices_fill_coverage(stage: Stage) -> Wrong | None:
     return play(stage, 0)
 
 
-@case_by_name(1)
+@partial(case, cores=1, is_long=True)
 def revoked_devices_fill_coverage_in_long_cut(stage: Stage) -> Wrong | None:
     """The devices soon stop, and the cut lasts until their readings have left the ledgers."""
     return play(stage, 660)
