@@ -50,7 +50,8 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
             let advice = "send `Authorization: Bearer TOKEN`; `nordlicht token` makes one";
             return Err(Failure::new(StatusCode::UNAUTHORIZED, advice));
         };
-        let token = Token::verify(bearer.trim(), &api.token_key, |_| false)?;
+        let bearer = bearer.trim().to_owned();
+        let token = Token::verify(&bearer, &api.token_key, |_| false)?;
         api.honours(&*api.view()?, &token)?;
         token.require(TokenRole::ALL[ROLE])?;
         if let Some(errand) =
@@ -64,6 +65,9 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         let Query(Previewing { preview: is_preview }) =
             Query::try_from_uri(&request.uri).map_err(|_| Failure::invalid("`preview` is true or false"))?;
         let is_stop = request.uri.path() == "/v1/emergency-stop" && !is_preview;
+        if is_stop {
+            Precedence::clear_the_way_for_a_stop(&mut request.headers);
+        }
         let room = match request.method.is_safe() {
             true => admission::READS,
             false if is_stop => admission::STOPS,
@@ -79,11 +83,8 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         }
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
         let arrived = view.time_at(Mono(read.0.saturating_sub(waited.as_micros() as u64)));
-        let mut precedence = Precedence::of(&request.headers, arrived)?;
-        // No preview refuses an emergency stop.
-        precedence.previewed.take_if(|_| is_stop);
+        let precedence = Precedence::of(&request.headers, arrived)?;
         let force = request.extensions.get::<Forced>().is_some();
-        let bearer = bearer.trim().to_owned();
         Ok(Self { api: api.clone(), view, token, bearer, precedence, force, is_preview, connection })
     }
 }

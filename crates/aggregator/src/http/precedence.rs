@@ -37,6 +37,17 @@ impl Precedence {
         })
     }
 
+    /// Neither a preview nor a header that can't be read may refuse an emergency stop.
+    pub fn clear_the_way_for_a_stop(headers: &mut HeaderMap) {
+        headers.remove(IF_UNCHANGED);
+        if headers.get(header::IF_MATCH).is_some_and(|tag| map_version(tag).is_err()) {
+            headers.remove(header::IF_MATCH);
+        }
+        if headers.get(GIVEN_AT).is_some_and(|ms| time(ms).is_err()) {
+            headers.remove(GIVEN_AT);
+        }
+    }
+
     /// None if the version alone gives the order its place.
     pub fn date(&self, now: TimeBounds) -> Option<Date> {
         match self.given.filter(|given| *given <= now.latest) {
