@@ -15,4 +15,4 @@ By the code, a disarming, a manual setpoint and Ctrl-C leave it behind too.
 **Fix:** from format 5 on, the order that would suspend a test ends it, and the audit log says so. That also covers a test that was ordered through the API.
 `prequalify` clears its own test when it fails or gets a signal, with `If-Match`, so that it never ends another's order. `whatever_suspends_a_test_ends_it_and_a_dispatch_stays` shows the first.
 
-**Left:** after SIGKILL, or the loss of its machine, the test plays to its end.
+**Left:** after SIGKILL, or the loss of its machine, the test plays to its end. See [killed-test-plays-on](killed-test-plays-on.md).

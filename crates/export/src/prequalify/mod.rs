@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nordlicht_api::client::{Client, Error, Scope};
-use nordlicht_api::reply::{Aggregate, Dispatched, Done};
+use nordlicht_api::reply::{Aggregate, Dispatched, Done, Status};
 use nordlicht_api::{Target, moment, request};
 use nordlicht_core::lock;
 use nordlicht_core::products::{Product, Trial};
@@ -55,35 +55,75 @@ fn trials(product: Product, periods: &[u16], hold_s: u16) -> Vec<Trial> {
     [None].into_iter().chain(sines).map(|period_s| Trial { product, period_s, hold_s }).collect()
 }
 
-/// The orders of one run. Another's that has come since the last stands, and ends the series.
+/// How often a test is cleared again, if other orders for its region keep coming first.
+const CLEARINGS: usize = 10;
+
+/// The orders of one run. Another's order of power stands, and ends the series.
 struct Series {
     client: Client,
     region: RegionId,
-    /// The map version of the last test.
-    last: Mutex<Option<u64>>,
+    last: Mutex<Option<OwnTest>>,
+}
+
+#[derive(Clone, Copy)]
+struct OwnTest {
+    trial: Trial,
+    /// When it began, once that has been seen. This tells it from another's test of the same kind.
+    from: Option<u64>,
+    /// The newest map version in which it is known to run.
+    map_version: u64,
+}
+
+impl OwnTest {
+    /// Returns the test if it runs in this status, which must be no older than the order.
+    fn find(&mut self, status: &Status, region: RegionId) -> Option<Dispatched> {
+        let is_own =
+            |it: &Dispatched| it.test == Some(self.trial) && self.from.is_none_or(|from| from == it.from);
+        let running = status.regions[usize::from(region)].dispatch.filter(is_own)?;
+        (self.from, self.map_version) = (Some(running.from), self.map_version.max(status.map_version));
+        Some(running)
+    }
 }
 
 impl Series {
     /// Returns the order's map version.
-    fn order(&self, test: &request::Test) -> Result<u64> {
-        let (path, body) = (format!("/v1/regions/{}/test", self.region), serde_json::to_vec(test)?);
-        let mut last = lock(&self.last);
+    fn order(&self, trial: Trial, mw: f64) -> Result<u64> {
+        let Trial { product, period_s, hold_s } = trial;
+        let body = serde_json::to_vec(&request::Test { product, mw, period_s, hold_s })?;
+        let (path, mut last) = (format!("/v1/regions/{}/test", self.region), lock(&self.last));
         let Done { map_version } = match *last {
-            Some(version) => self.client.post_after(version, &path, "application/json", &body)?,
+            Some(last) => self.client.post_after(last.map_version, &path, "application/json", &body)?,
             None => self.client.post(&path, "application/json", &body)?,
         };
-        Ok(*last.insert(map_version))
+        *last = Some(OwnTest { trial, from: None, map_version });
+        Ok(map_version)
     }
 
     /// A test that nobody judges would go on in place of the answer to the true frequency.
     fn abandon(&self) {
-        let (last, region) = (lock(&self.last), self.region);
-        let path = format!("/v1/regions/{region}/dispatch/clear");
-        let cleared =
-            last.map(|version| self.client.post_after::<Done>(version, &path, "application/json", b""));
-        if let Some(Err(Error::Unavailable(_))) = cleared {
-            eprintln!("warning: the test may still run. `nordlicht clear-dispatch {region}` ends it.");
+        let region = self.region;
+        if let Some(Err(cause)) = lock(&self.last).as_mut().map(|test| self.clear(test)) {
+            eprintln!(
+                "warning: the test may still run: {cause}. `nordlicht clear-dispatch {region}` ends it."
+            );
         }
+    }
+
+    /// Any later order for the region refuses the clearing, and only the status tells whether that has ended the test.
+    fn clear(&self, test: &mut OwnTest) -> Result<()> {
+        let path = format!("/v1/regions/{}/dispatch/clear", self.region);
+        for _ in 0..CLEARINGS {
+            match self.client.post_after::<Done>(test.map_version, &path, "application/json", b"") {
+                Ok(_) => return Ok(()),
+                Err(error @ Error::Unavailable(_)) => return Err(error.into()),
+                Err(_) => {}
+            }
+            let status = self.client.status()?;
+            if status.map_version >= test.map_version && test.find(&status, self.region).is_none() {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the order to end it was refused")
     }
 }
 
@@ -126,9 +166,8 @@ impl Options {
 
     fn play(&self, series: &Series, trial: Trial) -> Result<Played> {
         eprintln!("Playing {trial}, for {} s", trial.length_s());
-        let (Trial { product, period_s, hold_s }, client) = (trial, &series.client);
-        let map_version = series.order(&request::Test { product, mw: self.mw, period_s, hold_s })?;
-        let Dispatched { from, until, .. } = self.await_end(client, map_version, trial)?;
+        let (client, map_version) = (&series.client, series.order(trial, self.mw)?);
+        let Dispatched { from, until, .. } = self.await_end(series, map_version)?;
         ensure!(
             until - from >= 1000 * u64::from(trial.length_s()),
             "the coordinators have played too few cycles; upgrade them all first"
@@ -155,23 +194,24 @@ impl Options {
     }
 
     /// Returns the order as it was carried out, unless another has cut it short.
-    fn await_end(&self, client: &Client, map_version: u64, trial: Trial) -> Result<Dispatched> {
+    fn await_end(&self, series: &Series, map_version: u64) -> Result<Dispatched> {
         let mut first: Option<Dispatched> = None;
         loop {
-            let status = retry(|_| Ok(client.status()?))?;
+            let status = retry(|_| Ok(series.client.status()?))?;
             let region = &status.regions[usize::from(self.region)];
-            let (now, running) =
-                (region.window.window_end, region.dispatch.filter(|it| it.test == Some(trial)));
+            let (now, is_current) = (region.window.window_end, status.map_version >= map_version);
+            let running = lock(&series.last)
+                .as_mut()
+                .filter(|_| is_current)
+                .and_then(|it| it.find(&status, self.region));
             match first {
                 Some(order) if now >= order.until => return Ok(order),
                 // Windows are published later than an order ends.
                 Some(order) if now + 2000 >= order.until => {}
-                _ if status.map_version < map_version => {}
+                _ if !is_current => {}
                 _ => {
                     first = first.or(running);
-                    let is_running = running.zip(first).is_some_and(|(it, first)| it.from == first.from)
-                        && region.armed
-                        && region.setpoint.is_none();
+                    let is_running = running.is_some() && region.armed && region.setpoint.is_none();
                     ensure!(
                         is_running,
                         "another order has ended or suspended the test at {}",
