@@ -10,6 +10,6 @@
 
 **Fix:** an end is an offset only if some zone has it.
 
-**Left:** `T08:00-09:00` is a valid time in Alaska, and is still read so.
+**Left:** `T08:00-09:00` is a valid time in Alaska, and was still read so. See [ambiguous-schedule-is-booked](ambiguous-schedule-is-booked.md).
 
 **Test:** `audit/cases/orders/morning_span_read_as_offset.py`.

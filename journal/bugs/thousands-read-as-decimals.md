@@ -12,4 +12,4 @@ Found by a tester of the clients and connectors.
 
 **Fix:** a mark before three digits is refused if the file's other rows have the other mark, or if it also parts the fields. See `a_separator_of_thousands_is_no_decimal_mark`.
 
-**Left:** where nothing in the file speaks against it, `1,200` and `1.200` are 1.2. Megawatts with three decimals are usual.
+**Left:** where nothing in the file spoke against it, `1,200` was still 1.2. See [ambiguous-schedule-is-booked](ambiguous-schedule-is-booked.md).

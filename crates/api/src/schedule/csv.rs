@@ -54,9 +54,13 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
     for (index, (commitment, ..)) in rows.iter().enumerate() {
         series.entry((commitment.region, commitment.product)).or_default().push(index);
     }
-    let marks = BTreeSet::from_iter(rows.iter().filter_map(|(.., mark)| mark.map(|it| it.sign)));
-    let doubtful = (0..).zip(&rows).filter(|(_, (.., mark))| mark.is_some_and(|it| it.may_part_thousands));
-    faults.extend(doubtful.filter(|_| marks.len() > 1).map(|(index, _)| (index, THOUSANDS.to_owned())));
+    let marks = rows.iter().filter_map(|(.., mark)| *mark);
+    let signs = BTreeSet::from_iter(marks.clone().map(|it| it.sign));
+    if signs.len() > 1 || marks.clone().all(|it| it.may_part_thousands && !it.suits_delimiter) {
+        let doubtful =
+            (0..).zip(&rows).filter(|(_, (.., mark))| mark.is_some_and(|it| it.may_part_thousands));
+        faults.extend(doubtful.map(|(index, _)| (index, THOUSANDS.to_owned())));
+    }
     for indices in series.into_values() {
         let periods = Vec::from_iter(indices.iter().map(|index| rows[*index].1));
         for (index, times) in indices.into_iter().zip(local_time::resolve(&periods, &zone)) {
@@ -107,28 +111,30 @@ fn row(fields: &Fields<13>) -> Result<(Commitment, Period, Option<Mark>), String
             clipped(field)
         ));
     }
-    let mark = Mark::of(mw.trim());
+    let mark = Mark::of(mw.trim(), fields.delimiter);
     if mark.is_some_and(|it| it.may_part_thousands && it.sign == fields.delimiter) {
         return Err(THOUSANDS.into());
     }
     Ok((commitment, period(end)?, mark))
 }
 
-const THOUSANDS: &str =
-    "its mw may have a separator of thousands; write it as 1200, or as 1.2 with the file's decimal mark";
+const THOUSANDS: &str = "its mw may have a separator of thousands; write it as 1200, or with other than three decimals, such as 1.2 or 1.1250";
 
-/// The point or comma in a number. It is no decimal mark if the file has another, or parts its fields with this one.
+/// The point or comma in a number. Before three digits it is a decimal mark only if the file shows that it is.
 #[derive(Clone, Copy)]
 struct Mark {
     sign: u8,
     may_part_thousands: bool,
+    /// It is a point, and commas part the fields, so a comma is no decimal mark here.
+    suits_delimiter: bool,
 }
 
 impl Mark {
-    fn of(number: &str) -> Option<Self> {
+    fn of(number: &str, delimiter: u8) -> Option<Self> {
         let at = number.find(['.', ','])?;
         let may_part_thousands = (1..=3).contains(&at) && number.len() == at + 4 && !number.starts_with('0');
-        Some(Self { sign: number.as_bytes()[at], may_part_thousands })
+        let sign = number.as_bytes()[at];
+        Some(Self { sign, may_part_thousands, suits_delimiter: (sign, delimiter) == (b'.', b',') })
     }
 }
 

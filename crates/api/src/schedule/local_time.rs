@@ -35,18 +35,25 @@ enum Written {
 pub struct Period {
     start: Written,
     end: Option<Written>,
+    /// Neither its start nor its end has a time of day.
+    names_only_days: bool,
 }
 
 impl Period {
     /// A start without a day is on `date`. An end without one is on the start's day, or on the next if it is midnight.
     pub fn parse(date: &str, start: &str, end: Option<&str>) -> Result<Self, String> {
+        if end.is_none() && may_be_short_span(start) {
+            let remedy = "give its end a column of its own, or write the time before the offset with seconds";
+            return Err(format!("{:?} may be a span of time; {remedy}", clipped(start)));
+        }
+        let names_only_days = day(start).is_ok() && end.is_none_or(|end| day(end).is_ok());
         let start = written(start, (!date.is_empty()).then(|| day(date)).transpose()?)?;
         let end_day = |end: &str| match start {
             Written::Local(start) if clock(end) == Some(SignedDuration::ZERO) => start.date().tomorrow().ok(),
             Written::Local(start) => Some(start.date()),
             Written::Exact(_) => None,
         };
-        Ok(Self { start, end: end.map(|end| written(end, end_day(end))).transpose()? })
+        Ok(Self { start, end: end.map(|end| written(end, end_day(end))).transpose()?, names_only_days })
     }
 
     pub fn ends_after_start(&self) -> bool {
@@ -84,7 +91,16 @@ pub fn resolve(periods: &[Period], zone: &TimeZone) -> Vec<Result<Range<u64>, St
         )
     };
     let skipped = |time| format!("there is no {time}, as the clocks go forward");
+    // Some spreadsheets leave out the time at midnight. Other rows show that: by their times, or by starting as one ends.
+    let are_days_midnights = periods.iter().any(|it| {
+        !it.names_only_days || it.end.is_some_and(|end| end != it.start && starting.contains_key(&end))
+    });
     let one = |(index, period): (usize, &Period)| {
+        if !are_days_midnights {
+            return Err("it has no time of day, so its length is in doubt; write a whole day from \
+                        2027-01-09 00:00 until 24:00"
+                .to_owned());
+        }
         // With the offset that holds until the clocks go back, for a start in the first of the two hours.
         let (start, early) = match period.start {
             Written::Exact(time) => (time.as_millisecond(), None),
@@ -176,6 +192,14 @@ fn may_be_span(text: &str) -> bool {
         || !text.contains('T')
             && clock(from).is_some()
             && (from.len() == to.len() || is_exact && from.len() <= 5)
+}
+
+/// In `T08:00-09:00`, the end is also the offset of a true zone.
+fn may_be_short_span(text: &str) -> bool {
+    let times = text.rsplit('T').next().and_then(|times| times.split_once('-'));
+    times.is_some_and(|(from, to)| {
+        from.len() == to.len() && clock(from).is_some_and(|from| Some(from) < clock(to))
+    })
 }
 
 fn day(text: &str) -> Result<Date, String> {

@@ -44,13 +44,24 @@ fn times_are_read_as_spreadsheets_write_them() {
 fn an_end_is_neither_read_as_an_offset_nor_ignored() {
     let without_end =
         |from, till| times(&format!("region,product,from,till,mw\n0,fcr_n,{from},{till},23.30\n"));
-    for span in ["2027-01-09 18:15-18:30", "2027-01-09 23:45:00-00:00:00", "09.01.2027 23:00-24:00"] {
+    for span in [
+        "2027-01-09T04:00-05:00",
+        "2027-01-09 18:15-18:30",
+        "2027-01-09 23:45:00-00:00:00",
+        "09.01.2027 23:00-24:00",
+    ] {
         assert!(without_end(span, "").unwrap_err().contains("span of time"), "{span}");
     }
     for (from, till) in [("2027-01-09 18:15", "22:00"), ("2027-01-09T18:15Z", "2027-01-09T19:00Z")] {
         assert!(without_end(from, till).unwrap_err().contains("looks like its end"), "{till}");
     }
-    for from in ["2027-01-09T04:00-05:00", "2027-01-09 04:00:00-05:00", "2027-01-09 10:00"] {
+    assert_eq!(one("2027-01-09T04:00-05:00", "2027-01-09T05:00-05:00").as_deref(), Ok("01-09T09:00 10:00"));
+    for from in [
+        "2027-01-09T04:00:00-05:00",
+        "2027-01-09T06:00-03:00",
+        "2027-01-09 04:00:00-05:00",
+        "2027-01-09 10:00",
+    ] {
         assert_eq!(without_end(from, "2027-01-08 12:00").unwrap(), ["01-09T09:00 09:15"], "{from}");
     }
     assert_eq!(
@@ -181,8 +192,8 @@ fn a_separator_of_thousands_is_no_decimal_mark() {
     let last_mw = |delimiter: &str, [first, last]: [&str; 2]| {
         let rows = [
             ["region", "product", "from", "mw"],
-            ["0", "ffr", "2027-01-11", first],
-            ["1", "ffr", "2027-01-11", last],
+            ["0", "ffr", "2027-01-11 00:00", first],
+            ["1", "ffr", "2027-01-11 00:00", last],
         ];
         let file = rows.map(|row| row.join(delimiter)).join("\n");
         from_csv(file.as_bytes(), Some("UTC")).ok().map(|sheet| sheet.rows[1].mw)
@@ -190,4 +201,16 @@ fn a_separator_of_thousands_is_no_decimal_mark() {
     assert_eq!(last_mw(",", ["950", "\"1,200\""]), None);
     assert_eq!([["950.5", "1,200"], ["950,5", "1.200"]].map(|it| last_mw(";", it)), [None; 2]);
     assert_eq!([["950,5", "1,200"], ["950.5", "1.200"]].map(|it| last_mw(";", it)), [Some(1.2); 2]);
+    assert_eq!([["950", "1,200"], ["2.500", "1.200"]].map(|it| last_mw(";", it)), [None; 2]);
+    assert_eq!([last_mw(",", ["950", "1.200"]), last_mw(";", ["950", "1,2000"])], [Some(1.2); 2]);
+}
+
+#[test]
+fn a_day_without_a_time_is_midnight_only_where_other_rows_show_that() {
+    let starts =
+        |rows: [&str; 2]| times(&format!("region,product,mw,from\n0,ffr,1,{}", rows.join("\n0,ffr,1,")));
+    assert!(starts(["2027-01-11", "2027-01-12"]).unwrap_err().contains("no time of day"));
+    assert_eq!(starts(["2027-01-11", "2027-01-11 00:15"]).unwrap()[0], "01-10T23:00 23:15");
+    assert!(one("2027-01-11", "2027-01-13").unwrap_err().contains("no time of day"));
+    assert!(times(&format!("{HEADER}0,ffr,2027-01-11,2027-01-12,1\n0,ffr,2027-01-12,2027-01-13,2")).is_ok());
 }

@@ -1,0 +1,1 @@
+"""Callers without keys, and files as people save them."""
