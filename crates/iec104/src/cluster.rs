@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use nordlicht_api::client::{Client, Error, Ticket};
 use nordlicht_api::reply::{Granted, Region, Settings};
 use nordlicht_api::request::Stream;
@@ -82,9 +83,9 @@ impl Cluster {
     }
 
     /// Only the reply to a setpoint has more than a map version.
-    fn carry_out(&self, order: &Order) -> Result<Granted, Error> {
+    fn carry_out(&self, order: &Order) -> anyhow::Result<Granted> {
         let post = |path: &str, body: &[u8]| {
-            self.client.post_as(&Ticket::at(order.date), path, "application/json", body)
+            Ok(self.client.post_as(&Ticket::at(order.date), path, "application/json", body)?)
         };
         let region = format!("/v1/regions/{}", order.subject.1.unwrap_or_default());
         match (order.subject.0, order.value != 0.0) {
@@ -93,7 +94,9 @@ impl Cluster {
             (Control::Arm, true) => post(&format!("{region}/arm"), b""),
             (Control::Arm, false) => post(&format!("{region}/disarm"), b""),
             (Control::Setpoint, _) => {
-                let setpoint = Stream { mw: order.value, hold_s: self.hold_s };
+                let hold_s = order.hold_left_s(self.hold_s, Instant::now());
+                let setpoint =
+                    Stream { mw: order.value, hold_s: hold_s.context("it has lapsed while it waited")? };
                 post(&format!("{region}/stream"), &serde_json::to_vec(&setpoint).expect("numbers are JSON"))
             }
         }

@@ -97,9 +97,7 @@ impl Picture {
             |watts: Option<f64>| Some((watts? / 1e6, !window.has_whole_megawatts() || window.partial));
         let (value, is_doubtful) = match measure {
             Measure::Frequency => (window.median_hz?, window.partial || window.median_partial),
-            Measure::Power => {
-                (window.median_hz.or(window.frequency_hz).map(|_| -window.power_w / 1e6)?, window.partial)
-            }
+            Measure::Power => ((window.coverage > 0.0).then_some(-window.power_w / 1e6)?, window.partial),
             Measure::Coverage => (window.coverage * 100.0, false),
             Measure::ReserveUp => megawatts(window.reserve_up_w)?,
             Measure::ReserveDown => megawatts(window.reserve_down_w)?,

@@ -24,6 +24,16 @@ pub struct Order {
     pub value: f64,
     /// That of the selection, so that an arming or a resume lifts no stop that has come since.
     pub date: Instant,
+    /// When the command to carry it out reached this machine.
+    pub arrived: Instant,
+}
+
+impl Order {
+    /// What is left of a setpoint's hold, in whole seconds, which has run while the setpoint waited. None if it has lapsed.
+    pub fn hold_left_s(&self, hold_s: u32, now: Instant) -> Option<u32> {
+        let waited_s = u32::try_from((now - self.arrived).as_secs()).ok()?;
+        hold_s.checked_sub(waited_s).filter(|left_s| *left_s > 0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,7 +118,8 @@ impl Commands {
         self.dates.extend((control == Control::Setpoint).then_some((subject, date)));
         // By way of its shortest decimal form, so that 0.1 MW is 100,000 W.
         let value = value.to_string().parse().expect("a number's text is a number");
-        let replaced = self.waiting.insert(subject, (Some(request.clone()), Order { subject, value, date }));
+        let order = Order { subject, value, date, arrived: now.arrived };
+        let replaced = self.waiting.insert(subject, (Some(request.clone()), order));
         Ok(Vec::from_iter(
             replaced.and_then(|it| it.0).map(|request| request.answer(Cot::ActivationConfirmation, false)),
         ))

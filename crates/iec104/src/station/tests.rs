@@ -182,13 +182,14 @@ fn a_value_has_its_windows_end_in_utc() {
 #[test]
 fn what_is_partial_stale_unknown_or_unreachable_never_has_good_quality() {
     type Edit = fn(&mut Region);
-    let cases: [(Edit, _); 7] = [
+    let cases: [(Edit, _); 8] = [
         (|_| (), [0, 0, 0, 0]),
         (|it| it.window.median_partial = true, [NT, 0, 0, 0]),
         (|it| it.window.partial = true, [NT, NT, NT, 0]),
         (|it| it.window.stale = true, [NT; 4]),
         (|it| it.window.set_headroom_coverage(Some(0.5)), [0, 0, NT, 0]),
-        (|it| (it.window.median_hz, it.window.delivered_w) = (None, None), [IV, IV, IV, 0]),
+        (|it| (it.window.median_hz, it.window.delivered_w) = (None, None), [IV, 0, IV, 0]),
+        (|it| (it.window.median_hz, it.window.coverage) = (None, 0.0), [IV, IV, 0, 0]),
         (|it| it.unreachable = true, [IV; 4]),
     ];
     for (edit, expected) in cases {
