@@ -11,12 +11,12 @@ use clap::value_parser;
 use jiff::tz::TimeZone;
 use nordlicht_api::Target;
 use nordlicht_api::client::crypto;
+use nordlicht_runtime::Listener;
 use nordlicht_runtime::{println, start_logging};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
-use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 use crate::cluster::Cluster;
@@ -107,8 +107,8 @@ impl Command {
         let cluster = Cluster { client: options.cluster.client()?, hold_s: options.hold_s };
         start_logging();
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let listener =
-                TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+            let listener = Listener::bind(listen, crate::server::MAX_HANDSHAKES)
+                .with_context(|| format!("cannot listen on {listen}"))?;
             tracing::info!("station {} listens on {}", options.station, listener.local_addr()?);
             crate::server::run(listener, tls, station, cluster).await
         })

@@ -5,14 +5,13 @@ use std::fmt::Display;
 use std::io;
 use std::net::{self, SocketAddr};
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use nordlicht_runtime::Listener;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, Sender};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::cluster::{Cluster, News};
@@ -21,7 +20,7 @@ use crate::station::{LinkId, Now, Station};
 
 const MAX_LINKS: usize = 8;
 /// Callers that have yet to show a certificate are counted apart, so that they take no link's place.
-const MAX_HANDSHAKES: usize = 256;
+pub const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(100);
 /// Of each channel. A link whose writes fill theirs is closed, and other senders wait.
@@ -40,7 +39,7 @@ struct Peer {
     output: Sender<Vec<u8>>,
 }
 
-pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Station, cluster: Cluster) -> ! {
+pub async fn run(listener: Listener, tls: Option<TlsAcceptor>, station: Station, cluster: Cluster) -> ! {
     let ((post_event, mut events), (post_news, mut news)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
     tokio::spawn(accept(listener, tls, station.timing.t1, post_event));
     cluster.watch(&post_news);
@@ -116,26 +115,21 @@ impl Server {
 }
 
 async fn accept(
-    listener: TcpListener,
+    mut listener: Listener,
     tls: Option<TlsAcceptor>,
     t1: Duration,
     events: Sender<(LinkId, Event)>,
 ) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     for id in 0.. {
-        let permit = handshakes.clone().acquire_owned().await;
-        let Ok((tcp, address)) = listener.accept().await else {
-            // As when the process has no descriptor left.
-            sleep(TICK).await;
-            continue;
-        };
+        let (tcp, address, mut place) = listener.accept().await;
         let (tls, events) = (tls.clone(), events.clone());
         tokio::spawn(async move {
-            let stream = timeout(HANDSHAKE, secure(tcp, tls)).await.map_err(io::Error::from).flatten();
-            drop(permit);
-            match stream {
-                Ok((stream, socket)) => carry(stream, socket, id, address, t1, events).await,
-                Err(error) => tracing::warn!("refused {address}: {error}"),
+            let handshake = place.as_stranger(timeout(HANDSHAKE, secure(tcp, tls))).await;
+            drop(place);
+            match handshake.map(|it| it.map_err(io::Error::from).flatten()) {
+                Some(Ok((stream, socket))) => carry(stream, socket, id, address, t1, events).await,
+                Some(Err(error)) => tracing::warn!("refused {address}: {error}"),
+                None => {}
             }
         });
     }
@@ -210,7 +204,7 @@ mod tests {
     #[tokio::test]
     async fn bytes_that_have_waited_through_a_stall_are_dated_by_its_start() {
         let (listener, (post, mut events)) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::channel(QUEUE));
+            (Listener::bind(([127, 0, 0, 1], 0).into(), 1).unwrap(), mpsc::channel(QUEUE));
         let mut room = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         tokio::spawn(accept(listener, None, HANDSHAKE, post));
         let _link = events.recv().await;

@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 /// Every main loop turns at least this often.
@@ -39,20 +38,18 @@ pub async fn keep_beating() {
 /// Answers every HTTP request with 200 while the main loop turns, and with 503 before and after.
 pub fn serve(address: SocketAddr) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = runtime.block_on(async { crate::listen_tcp(address) });
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = runtime.block_on(async { crate::Listener::bind(address, MAX_CALLERS) });
+    let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     let serve = async move {
-        let (mut looks, mut missed, mut callers) = (interval(BEAT), MOST_MISSED_BEATS, JoinSet::new());
+        let (mut looks, mut missed) = (interval(BEAT), MOST_MISSED_BEATS);
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 _ = looks.tick() => missed = if HAS_TURNED.swap(false, Relaxed) { 0 } else { missed.saturating_add(1) },
-                Some(_) = callers.join_next() => {}
-                caller = listener.accept(), if callers.len() < MAX_CALLERS => match caller {
-                    Ok((tcp, _)) => _ = callers.spawn(timeout(CALL, answer(tcp, missed < MOST_MISSED_BEATS))),
-                    // As when the process has no descriptor left.
-                    Err(_) => sleep(BEAT / 10).await,
-                },
+                (tcp, _, mut place) = listener.accept() => {
+                    let call = timeout(CALL, answer(tcp, missed < MOST_MISSED_BEATS));
+                    tokio::spawn(async move { place.as_stranger(call).await });
+                }
             }
         }
     };

@@ -2,17 +2,17 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nordlicht_runtime::{TunnelConfig, listen_tcp};
+use nordlicht_runtime::{Listener, Place, TunnelConfig};
 use nordlicht_wire::{MAX_DATAGRAM, unwrap_envelope};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::framing::{read_datagram, write_datagram};
@@ -31,35 +31,20 @@ pub async fn run(path: &Path) -> Result<()> {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let mut reloads = signal(SignalKind::hangup())?;
-    let listener = listen_tcp(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    let mut listener =
+        Listener::bind(listen, MAX_CONNECTIONS).with_context(|| format!("cannot listen on {listen}"))?;
     nordlicht_runtime::start_logging();
     tracing::info!(%listen, "started");
-    let (servers, room) = (watch::Sender::new(Servers::default()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let servers = watch::Sender::new(Servers::default());
     servers.send_modify(|it| it.of_file = of_file);
     tokio::spawn(keep_asking(open_socket().context("cannot open a UDP socket")?, servers.clone()));
     tokio::spawn(nordlicht_runtime::health::keep_beating());
-    let mut refused = 0_u64;
     loop {
-        let caller = tokio::select! {
-            caller = listener.accept() => caller,
-            _ = reloads.recv() => {
-                reload(path, &servers);
-                continue;
+        tokio::select! {
+            (tcp, _, place) = listener.accept() => {
+                tokio::spawn(admit(tcp, place, acceptor.clone(), servers.subscribe()));
             }
-        };
-        let place = room.clone().try_acquire_owned().map_err(|_| io::Error::other("the tunnel is full"));
-        match caller.and_then(|(tcp, _)| Ok((tcp, place?))) {
-            Ok((tcp, place)) => {
-                let carrying = carry(tcp, acceptor.clone(), servers.subscribe());
-                tokio::spawn(async move { (carrying.await, place) });
-            }
-            Err(error) => {
-                refused += 1;
-                if refused.is_power_of_two() {
-                    tracing::warn!(refused, "cannot take a connection: {error}");
-                }
-                sleep(Duration::from_millis(10)).await;
-            }
+            _ = reloads.recv() => reload(path, &servers),
         }
     }
 }
@@ -74,7 +59,27 @@ fn reload(path: &Path, servers: &watch::Sender<Servers>) {
     }
 }
 
-async fn carry(tcp: TcpStream, acceptor: TlsAcceptor, servers: watch::Receiver<Servers>) -> io::Result<()> {
+/// A device has no certificate, so it is a stranger until a server has answered it.
+async fn admit(tcp: TcpStream, mut place: Place, acceptor: TlsAcceptor, servers: watch::Receiver<Servers>) {
+    let answered = Notify::new();
+    let mut carrying = pin!(carry(tcp, acceptor, servers, &answered));
+    let is_answered = async {
+        tokio::select! {
+            _ = &mut carrying => false,
+            () = answered.notified() => true,
+        }
+    };
+    if place.as_stranger(is_answered).await == Some(true) && place.keep() {
+        _ = carrying.await;
+    }
+}
+
+async fn carry(
+    tcp: TcpStream,
+    acceptor: TlsAcceptor,
+    servers: watch::Receiver<Servers>,
+    answered: &Notify,
+) -> io::Result<()> {
     tune(&tcp)?;
     let (mut from_device, mut to_device) = tokio::io::split(timeout(STALL, acceptor.accept(tcp)).await??);
     let socket = open_socket()?;
@@ -100,6 +105,7 @@ async fn carry(tcp: TcpStream, acceptor: TlsAcceptor, servers: watch::Receiver<S
                 }
             };
             let len = timeout(IDLE, answer).await??;
+            answered.notify_one();
             write_datagram(&mut to_device, &datagram[..len]).await?;
         }
     };
