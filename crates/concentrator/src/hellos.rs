@@ -2,14 +2,16 @@
 //!
 //! **Invariant:** whatever its devices and the servers do, it sends the relays no more datagrams of hellos than
 //! [`HELLO_DATAGRAMS`] and [`HELLO_RESERVE`] allow, and leaves no more devices to try the direct way than [`SCOUTS`] does. Only when one of
-//! those reports that the relays answer, and they don't answer the concentrator, does it let all go.
+//! those reports that the relays answer, and they don't answer the concentrator, does it let all go, for as long as
+//! such reports come.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::pacer::{Allowance, HELLO_DATAGRAMS, HELLO_RESERVE, SCOUTS};
-use nordlicht_wire::{Hello, Kind, MAX_DATAGRAM, Notice, Says};
+use nordlicht_wire::{DeviceId, Hello, Kind, MAX_DATAGRAM, Notice, Says};
 
 /// The hellos in a full datagram.
 const FIT: usize = MAX_DATAGRAM / Hello::LEN;
@@ -23,6 +25,11 @@ const LONG_LINGER: Duration = Duration::from_millis(25);
 const COMMAND_SILENCE: Duration = Duration::from_millis(700);
 /// A device whose hello has gone unanswered tries again within this time.
 const RETRY: Duration = Duration::from_millis(3400);
+
+/// Devices that are let go have two tries to be answered directly.
+const TWO_TRIES: Duration = RETRY.saturating_mul(2);
+/// As many as [`SCOUTS`] lets go in that time.
+const KNOWN_SCOUTS: usize = 64;
 
 /// Welcomes are no further apart while relays keep up with a storm.
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -43,6 +50,8 @@ pub struct Hellos {
     /// Until then relays count as answering, so that the reserve is not spent in vain.
     answered_until: Mono,
     scouts: Allowance,
+    /// The last devices that it has let go since a welcome.
+    last_scouts: VecDeque<DeviceId>,
     /// Until when devices have cause to doubt it although commands come, and from when for lack of commands.
     pressed_until: Mono,
     silent_from: Mono,
@@ -57,8 +66,10 @@ enum Uplink {
     Answered,
     /// A hello has left since the last welcome.
     Asked,
-    /// And a device has been answered directly since.
-    Broken,
+    /// And a scout has been answered directly since.
+    Broken {
+        until: Mono,
+    },
 }
 
 impl Default for Hellos {
@@ -70,6 +81,7 @@ impl Default for Hellos {
             reserve: HELLO_RESERVE,
             answered_until,
             scouts: SCOUTS,
+            last_scouts: VecDeque::with_capacity(KNOWN_SCOUTS),
             pressed_until,
             silent_from,
             uplink: Uplink::Answered,
@@ -93,10 +105,15 @@ impl Hellos {
         frame: &[u8],
         send: impl FnOnce(SocketAddr, &[u8]),
     ) -> Option<[u8; Notice::LEN]> {
+        if matches!(self.uplink, Uplink::Broken { until } if until <= now) {
+            self.uplink = Uplink::Asked;
+        }
         if frame.len() != Hello::LEN {
-            let is_answered = Notice::parse(frame).is_ok_and(|it| it.says == Says::AnsweredDirect);
-            if is_answered && self.uplink == Uplink::Asked {
-                self.uplink = Uplink::Broken;
+            let answered = Notice::parse(frame).ok().filter(|it| it.says == Says::AnsweredDirect)?;
+            let was_let_go =
+                matches!(self.uplink, Uplink::Broken { .. }) || self.last_scouts.contains(&answered.device);
+            if was_let_go {
+                self.uplink = Uplink::Broken { until: now + TWO_TRIES };
             }
             return None;
         }
@@ -108,8 +125,8 @@ impl Hellos {
         let is_doubted = now < self.pressed_until || now >= self.silent_from;
         let lets_go = match self.uplink {
             Uplink::Answered => false,
-            Uplink::Asked => is_doubted && self.scouts.take(now),
-            Uplink::Broken => true,
+            Uplink::Asked => is_doubted && self.takes_as_scout(now, wait.device),
+            Uplink::Broken { .. } => true,
         };
         (is_doubted && !lets_go).then(|| wait.frame())
     }
@@ -121,6 +138,7 @@ impl Hellos {
             Kind::Welcome => {
                 (self.uplink, self.answered_until) = (Uplink::Answered, now + ROUND_TRIP);
                 self.tally.2 += 1;
+                self.last_scouts.clear();
             }
             Kind::Command => self.silent_from = now + COMMAND_SILENCE,
             _ => {}
@@ -138,6 +156,15 @@ impl Hellos {
     #[inline]
     pub fn next_due(&self) -> Option<Mono> {
         self.open.iter().map(|it| it.due).min()
+    }
+
+    fn takes_as_scout(&mut self, now: Mono, device: DeviceId) -> bool {
+        let has_room = self.scouts.take(now);
+        if has_room {
+            self.last_scouts.truncate(KNOWN_SCOUTS - 1);
+            self.last_scouts.push_front(device);
+        }
+        has_room
     }
 
     /// Ends the tally if that is due, and says whether a quarter of its hellos went unanswered, as when relays shed them.
@@ -266,6 +293,18 @@ mod tests {
         assert!(play(&mut hellos, 400..1400, 1, 2, &[Kind::Command]).untold <= SCOUTS.most_in(1) as usize);
         play(&mut hellos, 1400..6000, 1, 2, WELL);
         assert_eq!(play(&mut hellos, 6000..7000, 1, 2, WELL).untold, 1000);
+    }
+
+    #[test]
+    fn a_notice_counts_only_from_a_scout_and_only_for_a_while() {
+        let mut hellos = Hellos::default();
+        play(&mut hellos, 0..1000, 1, 2, &[]);
+        let stray = Notice { says: Says::AnsweredDirect, device: 8, counter: 9 }.frame();
+        hellos.push(Mono(1_000_000), ([127, 0, 0, 1], 0).into(), &stray, |_, _| {});
+        assert!(play(&mut hellos, 1000..2000, 1, 2, &[]).untold <= 16);
+        report_direct_answer(&mut hellos, 2000);
+        assert_eq!(play(&mut hellos, 2000..8000, 1, 2, &[]).untold, 6000);
+        assert!(play(&mut hellos, 9000..10_000, 1, 2, &[]).untold <= 16);
     }
 
     #[test]
