@@ -112,10 +112,11 @@ mod tests {
 
     #[test]
     fn a_text_that_may_be_rows_is_refused_with_remedies_that_work() {
-        let file = "device,feeder,address\n1,2,\"Meier\n12, High Street\"\n3,4,\n";
+        let file = "device,feeder,address\n1,2,\"Meier\n12, 4\"\n3,4,\n";
         let named = parse(file.as_bytes()).unwrap_err().lines;
         assert!(named[0].starts_with("line 2: a quotation mark takes in the lines below"), "{named:?}");
         assert_eq!(parse(file.replace("12,", "12").as_bytes()).unwrap().lines, [2, 4]);
+        assert_eq!(parse(file.replace(" 4", " High Street").as_bytes()).unwrap().lines, [2, 4]);
         assert_eq!(parse(file.replace("Meier\n", "Meier ").as_bytes()).unwrap().lines, [2, 3]);
     }
 

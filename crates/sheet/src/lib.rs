@@ -6,10 +6,11 @@ mod records;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use csv::ByteRecord;
+pub use csv::ByteRecord;
 use encoding_rs::{Encoding, UTF_8};
 
-use crate::records::{MAX_RECORD_BYTES, Records, TooLong};
+use crate::records::MAX_RECORD_BYTES;
+pub use crate::records::{Records, TooLong};
 
 /// How many bad lines are named. The rest are counted.
 pub const MAX_NAMED_LINES: usize = 1000;
@@ -193,7 +194,7 @@ impl Lines<'_> {
     /// The line of the first text from `offset` on. Offsets must not fall.
     fn at(&mut self, offset: usize) -> u32 {
         while let Some(&byte) = self.text.get(self.counted) {
-            let ends = byte == b'\n' || byte == b'\r';
+            let ends = is_line_end(&byte);
             if self.counted >= offset && !ends {
                 break;
             }
@@ -249,11 +250,32 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
         named
     }
 
-    /// A quoted text with both a line break and the delimiter can't be told from rows that a stray quotation mark has taken in.
+    /// A stray quotation mark takes in the lines below. That shows if the record's lines are more rows than the record is,
+    /// be they good or bad.
     fn swallowed_row(&self, record: &ByteRecord) -> Option<String> {
-        let may_be_rows =
-            |field: &[u8]| field.contains(&self.delimiter) && field.iter().any(|byte| b"\r\n".contains(byte));
-        record.iter().any(may_be_rows).then(|| {
+        let may_be_rows = |field: &[u8]| field.contains(&self.delimiter) && field.iter().any(is_line_end);
+        if !record.iter().any(may_be_rows) {
+            return None;
+        }
+        let mut lines = vec![ByteRecord::new()];
+        for field in record {
+            for (index, line) in field.split(is_line_end).enumerate() {
+                lines.extend((index > 0).then(ByteRecord::new));
+                let cells = line.split(|byte| *byte == self.delimiter && line.len() < field.len());
+                lines.last_mut()?.extend(cells);
+            }
+        }
+        let has_number = |line: &ByteRecord| {
+            let mut cells = self.places.iter().filter_map(|place| line.get((*place)?));
+            cells.any(|cell| str::from_utf8(cell).is_ok_and(|it| it.trim().parse::<u64>().is_ok()))
+        };
+        let is_row =
+            |line: &ByteRecord| self.parse(line).is_ok() || line.len() == self.width && has_number(line);
+        // People put a space after a comma, and spreadsheets put none between fields.
+        let has_fields = |line: &[u8]| line.windows(2).any(|it| it[0] == self.delimiter && it[1] != b' ');
+        let mut lines_below = record.iter().flat_map(|field| field.split(is_line_end).skip(1));
+        let rows = lines.iter().filter(|line| is_row(line)).count();
+        (rows > usize::from(is_row(record)) || lines_below.any(has_fields)).then(|| {
             format!(
                 "a quotation mark takes in the lines below, which may be rows; close it, or take the line \
                  breaks or each {:?} out of its text",
@@ -269,6 +291,10 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
         if let Some(cause) = self.swallowed_row(record) {
             return Err(cause);
         }
+        self.parse(record)
+    }
+
+    fn parse(&self, record: &ByteRecord) -> Result<T, String> {
         (self.form.row)(&Fields {
             places: &self.places,
             record,
@@ -276,6 +302,10 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
             delimiter: self.delimiter,
         })
     }
+}
+
+fn is_line_end(byte: &u8) -> bool {
+    b"\r\n".contains(byte)
 }
 
 fn offset(record: &ByteRecord) -> usize {

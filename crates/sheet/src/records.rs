@@ -34,9 +34,14 @@ impl<'a> Records<'a> {
         )
     }
 
+    /// How many bytes the records that were read have taken.
+    pub fn offset(&self) -> usize {
+        self.0.position().byte() as usize
+    }
+
     /// Whether there was one more.
     pub fn read(&mut self, record: &mut ByteRecord) -> Result<bool, TooLong> {
-        let offset = self.0.position().byte() as usize;
+        let offset = self.offset();
         self.0.get_mut().0.set_limit(MAX_RECORD_BYTES);
         self.0.read_byte_record(record).map_err(|_| TooLong { offset })
     }

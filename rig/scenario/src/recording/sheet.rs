@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use nordlicht_sheet::{ByteRecord, Records};
+
 use super::{Result, Unreadable, unreadable};
 
 const HERTZ: RangeInclusive<f64> = 41.0..=59.0;
@@ -94,7 +96,6 @@ impl Sheet {
 
     /// The last row of words before the data. A row of units under it is passed over.
     fn find_header(&self) -> Result<Option<usize>> {
-        let starts_with_digit = |cell: &String| cell.starts_with(|c: char| c.is_ascii_digit());
         let is_data = |row: &Row| {
             row.has_hertz() && row.cells.iter().filter(|cell| starts_with_digit(cell)).count() > 1
         };
@@ -104,7 +105,9 @@ impl Sheet {
         let least = data[0].cells.iter().position(|cell| hertz(cell).is_some()).unwrap_or(0);
         let is_unit = |cell: &String| cell.trim_matches(['[', ']', '(', ')']).eq_ignore_ascii_case("hz");
         let is_words = |row: &Row| {
-            row.width() > 1 && row.cells.len() > least && !row.cells.iter().any(starts_with_digit)
+            row.width() > 1
+                && row.cells.len() > least
+                && !row.cells.iter().any(|cell| starts_with_digit(cell))
         };
         Ok(above.iter().rposition(is_words).map(|last| {
             let under_names =
@@ -114,25 +117,45 @@ impl Sheet {
     }
 }
 
-/// No cell spans lines, so a stray quote in a title can't swallow the rows below it.
+/// A cell spans lines only in a row of data, and takes in no other. So a stray quote can't swallow the rows below it.
 fn rows(text: &str, separator: u8) -> impl Iterator<Item = Row> {
-    let mut parser = csv_core::ReaderBuilder::new().delimiter(separator).build();
-    let (mut bytes, mut ends) = (Vec::new(), Vec::new());
-    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.starts_with('#'));
-    let split = lines.map(move |(line, text)| {
-        bytes.resize(text.len() + 1, 0);
-        ends.resize(text.len() + 2, 0);
-        parser.reset();
-        let (_, _, _, ended) = parser.read_record(text.as_bytes(), &mut bytes, &mut ends);
-        let (_, _, _, last) = parser.read_record(&[], &mut [0], &mut ends[ended..]);
-        let mut start = 0;
-        let cell = |&end: &usize| {
-            String::from_utf8_lossy(&bytes[std::mem::replace(&mut start, end)..end]).trim().to_owned()
-        };
-        let cells = ends[..ended + last].iter().map(cell);
+    let row_of = move |line, record: &ByteRecord| {
+        let cells = record.iter().map(|cell| String::from_utf8_lossy(cell).trim().to_owned());
         Row { line, cells: cells.filter(|cell| separator != b' ' || !cell.is_empty()).collect() }
+    };
+    let alone = move |line, text: &str| {
+        let mut record = ByteRecord::new();
+        _ = Records::new(text.as_bytes(), separator).read(&mut record);
+        row_of(line, &record)
+    };
+    let (mut rest, mut line) = (text, 1);
+    let (mut records, mut record) = (Records::new(text.as_bytes(), separator), ByteRecord::new());
+    let all = std::iter::from_fn(move || {
+        let (blanks, before) = (rest.len() - rest.trim_start_matches('\n').len(), records.offset());
+        let first = rest[blanks..].lines().next()?;
+        let is_read = records.read(&mut record).unwrap_or(false);
+        let mut length = if is_read { records.offset() - before } else { rest.len() };
+        let mut row = row_of(line + blanks as u64, &record);
+        let lines = rest[blanks..length].lines();
+        let is_data = |text: &str| {
+            let row = alone(0, text);
+            row.has_hertz()
+                && row.cells.iter().filter(|cell| starts_with_digit(cell)).count() >= row.width().min(2)
+        };
+        let is_stray = || !row.has_hertz() || lines.clone().filter(|it| is_data(it)).nth(1).is_some();
+        if !is_read || lines.clone().nth(1).is_some() && is_stray() {
+            (row, length) = (alone(row.line, first), blanks + first.len());
+            records = Records::new(&rest.as_bytes()[length..], separator);
+        }
+        line += rest[..length].matches('\n').count() as u64;
+        rest = &rest[length..];
+        Some((!first.starts_with('#')).then_some(row))
     });
-    split.filter(|row| row.width() > 0)
+    all.flatten().filter(|row| row.width() > 0)
+}
+
+fn starts_with_digit(cell: &str) -> bool {
+    cell.starts_with(|c: char| c.is_ascii_digit())
 }
 
 /// A finite number with a decimal point or comma, and perhaps the unit Hz.
@@ -143,4 +166,17 @@ pub(super) fn number(cell: &str) -> Option<f64> {
 
 pub(super) fn hertz(cell: &str) -> Option<f64> {
     number(cell).filter(|value| HERTZ.contains(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_may_span_lines_and_a_stray_quote_takes_in_no_row() {
+        let lines = |text| Vec::from_iter(rows(text, b',').map(|row| row.line));
+        assert_eq!(lines("t,hz,note\n1,50.1,\"a trip,\nsee the log\"\n\n# a,\"b\n2,50.2,"), [1, 2, 6]);
+        assert_eq!(lines("\"Title\n\"t\",\"hz\"\n1,50.1\n"), [1, 2, 3]);
+        assert_eq!(lines("1,50.1,\"a\n2,50.2,b\"\n3,50.3,\"c\n4,50.4\n"), [1, 2, 3, 4]);
+    }
 }
