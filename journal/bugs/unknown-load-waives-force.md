@@ -12,4 +12,4 @@ A review of the fix (`failover-still-waives-force`) got the limit through a seco
 
 **Tests:** those of `aggregator/src/http/plausible.rs`, and both cases.
 
-**Left:** a feeder that has been silent for over 10 s has no load, so only the 40 W a device guard it.
+**Left:** a feeder that has been silent for over 10 s had no load. See [silent-feeder-waives-force](silent-feeder-waives-force.md).

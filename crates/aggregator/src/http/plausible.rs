@@ -9,6 +9,7 @@ use nordlicht_core::Settings;
 use nordlicht_core::message::admin::{Order, Refusal};
 
 use super::auth::Caller;
+use super::effect::Heard;
 use super::present::Present;
 use super::{Failure, owners};
 use crate::query::Question;
@@ -25,16 +26,21 @@ pub async fn check<const ROLE: usize>(
     caller: &Caller<ROLE>,
     order: &Order,
 ) -> Result<Result<(), Refusal>, Failure> {
+    let settings = &caller.view.map.settings;
     let doubt = match *order {
         Order::FeederLimit { feeder, limit_w: Some(watts @ 1..) } => {
-            too_low(caller, |other| other == feeder, |_| watts).await?
+            too_low(caller, order, |other| other == feeder, |_| watts).await?
+        }
+        Order::FeederLimit { feeder, limit_w: None } if settings.feeder_limits_w.contains_key(&feeder) => {
+            let default_w = |devices| devices * u64::from(settings.limit_w_per_device);
+            too_low(caller, order, |other| other == feeder, default_w).await?
         }
         Order::DefaultLimit { w_per_device } if w_per_device >= Settings::PLAUSIBLE_W_PER_DEVICE.end => {
             Some("no home draws a megawatt, so this would be no limit at all".to_owned())
         }
         Order::DefaultLimit { w_per_device: watts @ 1.. } => {
-            let has_default = |feeder| !caller.view.map.settings.feeder_limits_w.contains_key(&feeder);
-            too_low(caller, has_default, |devices| devices * u64::from(watts)).await?
+            let has_default = |feeder| !settings.feeder_limits_w.contains_key(&feeder);
+            too_low(caller, order, has_default, |devices| devices * u64::from(watts)).await?
         }
         Order::Droop { droop, .. } => droop.doubt(),
         _ => None,
@@ -45,6 +51,7 @@ pub async fn check<const ROLE: usize>(
 /// `limit_w` gives the limit of the feeders together, from their devices.
 async fn too_low<const ROLE: usize>(
     caller: &Caller<ROLE>,
+    order: &Order,
     concerns: impl Fn(u16) -> bool,
     limit_w: impl Fn(u64) -> u64,
 ) -> Result<Option<String>, Failure> {
@@ -55,11 +62,23 @@ async fn too_low<const ROLE: usize>(
     let rolls = (0..=u16::MAX).zip(view.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
     let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.open())).sum();
     let loads = present.iter().flat_map(|it| &it.windows).filter(|window| concerns(window.id));
-    let earlier = match loads.clone().any(|window| window.partial) {
-        true => earlier(caller, &ids).await,
-        false => BTreeMap::new(),
+    let (earlier, left_alone_w) = match loads.clone().any(|window| window.partial) {
+        true => tokio::join!(earlier(caller, &ids), left_alone_w(caller, order)),
+        false => Default::default(),
     };
-    judge(limit_w(devices), devices, loads.map(|window| best_heard(window, earlier.get(&window.id))))
+    let loads = Vec::from_iter(loads.map(|window| {
+        let heard = best_heard(window, earlier.get(&window.id));
+        let with_unheard_w =
+            left_alone_w.get(&window.id).filter(|_| window.partial).map_or(0.0, |it| *it as f64);
+        Aggregate { power_w: heard.power_w.abs().max(with_unheard_w), ..*heard }
+    }));
+    judge(limit_w(devices), devices, loads.iter())
+}
+
+/// By feeder, with what its unheard devices drew last, for as long as control allows for those.
+async fn left_alone_w<const ROLE: usize>(caller: &Caller<ROLE>, order: &Order) -> BTreeMap<u16, u64> {
+    let responses = Heard::ask(&caller.api, &caller.view, order).await.responses;
+    responses.into_values().flat_map(|it| it.loads_left_alone.unwrap_or_default()).collect()
 }
 
 /// Each feeder's fullest window of some in the last seconds, as far as they can be had.

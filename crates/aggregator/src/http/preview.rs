@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use axum::Json;
 use nordlicht_api::reply::{OrdersInForce, Preview};
-use nordlicht_core::Settings;
 use nordlicht_core::message::admin::{Order, Refusal};
 use nordlicht_core::orders::{self, Occasion};
+use nordlicht_core::products::{Booking, Capacity};
+use nordlicht_core::{ClusterTime, Settings};
+use nordlicht_wire::RegionId;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -18,6 +20,7 @@ use super::effect::{self, Effect, Heard};
 use super::precedence::may_lack_orders;
 use super::{Failure, Lane, Routes};
 use crate::View;
+use crate::live::region_view::Response;
 use crate::query::consequences::{Change, date, numbered};
 use crate::query::in_force;
 
@@ -72,14 +75,15 @@ fn try_out(view: &Arc<View>, heard: &Heard, order: &Order) -> Result<Preview, Fa
         order,
         Occasion { at: time, given: None, version, feeders, is_before_format_5: false },
     )?;
-    let clamps = heard.responses.iter().filter_map(|(&region, response)| {
-        Some((region, view.dispatch_in_force(region, Some(response))?.0.clamped_to_w?))
-    });
-    let clamped_w = &BTreeMap::from_iter(clamps);
-    let consequences = Change { before, after: &after, roster: &view.roster, time, clamped_w }.in_words();
+    let capacities = heard.responses.iter().filter_map(|(&region, it)| Some((region, it.capacity()?)));
+    let capacities = &BTreeMap::from_iter(capacities);
+    let consequences = Change { before, after: &after, roster: &view.roster, time, capacities }.in_words();
     let mut warnings = Effect::of(order, view, heard).warnings;
     warnings.extend(effect::of_running_stream(order, view));
     warnings.extend(of_released_feeders(&after, view, heard));
+    if let Order::Schedule { bookings } = order {
+        warnings.extend(of_uncovered_sales(bookings, &after, time, capacities));
+    }
     if after.emergency_stop && order.lifts() {
         warnings
             .push("The emergency stop stays on, so the region starts only when the fleet is resumed.".into());
@@ -89,10 +93,39 @@ fn try_out(view: &Arc<View>, heard: &Heard, order: &Order) -> Result<Preview, Fa
 }
 
 fn of_released_feeders(after: &Settings, view: &View, heard: &Heard) -> Option<String> {
-    let halted = heard.responses.iter().filter(|(id, _)| in_force::halt(after, **id, view.time).is_some());
-    let feeders = Vec::from_iter(halted.flat_map(|(_, it)| &it.limited_feeders).map(|it| it.feeder));
+    let is_halted = |settings, id| in_force::halt(settings, id, view.time).is_some();
+    let halted = heard
+        .responses
+        .iter()
+        .filter(|(id, _)| is_halted(after, **id) && !is_halted(&view.map.settings, **id));
+    let is_beyond = |&&(feeder, load_w): &&(u16, u64)| {
+        view.roster.roll(feeder).is_some_and(|roll| load_w > after.feeder_limit_w(feeder, roll.open()))
+    };
+    let held = |response: &Response| match &response.loads_left_alone {
+        Some(loads) => Vec::from_iter(loads.iter().filter(is_beyond).map(|(feeder, _)| *feeder)),
+        None => Vec::from_iter(response.limited_feeders.iter().map(|it| it.feeder)),
+    };
+    let feeders = Vec::from_iter(halted.flat_map(|(_, response)| held(response)));
     let named = (!feeders.is_empty()).then(|| numbered("feeder", &feeders))?;
     Some(format!("OVERLOAD: this releases {named}, which only commands hold within the limit."))
+}
+
+fn of_uncovered_sales(
+    bookings: &[Booking],
+    after: &Settings,
+    time: ClusterTime,
+    capacities: &BTreeMap<RegionId, Capacity>,
+) -> Option<String> {
+    let is_short = |booking: &&Booking| {
+        let first = ClusterTime(1000 * booking.quarters.start.start_ms()).max(time);
+        let mut quarters =
+            after.schedules.from(booking.region, first).take_while(|(it, _)| *it < booking.quarters.end);
+        let capacity = capacities.get(&booking.region);
+        capacity.is_some_and(|it| quarters.any(|(_, sold)| it.shortfall(sold) != Default::default()))
+    };
+    let regions = Vec::from_iter(bookings.iter().filter(is_short).map(|it| it.region));
+    let named = (!regions.is_empty()).then(|| numbered("region", &regions))?;
+    Some(format!("SHORT: the present reserve doesn't cover all that this sells in {named}."))
 }
 
 fn of_restore(before: &Settings, after: &Settings) -> Option<String> {

@@ -156,6 +156,19 @@ impl RegionView {
         let enrolled = self.enrolled.all_at(self.current);
         self.feeders.iter().zip(enrolled).filter(|(_, enrolled)| *enrolled > 0).filter_map(marked).collect()
     }
+
+    /// For [`Response::loads_left_alone`](crate::live::region_view::Response::loads_left_alone).
+    pub(super) fn loads_left_alone(&self) -> Vec<(FeederId, u64)> {
+        let left_alone = |(&feeder, enrolled): (&FeederId, u64)| {
+            let kept =
+                self.loads.feeders.get(&feeder).filter(|it| it.is_younger(Claims::ABSENCE, self.time))?;
+            let range = kept.extent.range_if_left_alone();
+            let is_beyond = range.may_be_beyond(self.map.settings.feeder_limit_w(feeder, enrolled as u32));
+            (is_beyond || u64::from(kept.devices) < enrolled)
+                .then_some((feeder, range.most_w.unsigned_abs().max(range.least_w.unsigned_abs())))
+        };
+        self.feeders.iter().zip(self.enrolled.all_at(self.current)).filter_map(left_alone).collect()
+    }
 }
 
 /// The lowest and the highest order that these commands give a feeder. Without any command, its devices hold none.

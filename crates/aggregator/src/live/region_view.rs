@@ -474,6 +474,10 @@ pub struct Response {
     /// They follow the parts too. An owner of release 0.5.1 has none.
     #[serde(skip)]
     pub marked_loads: Option<Vec<MarkedLoad>>,
+    /// The most watts that a feeder may draw or feed in once no device holds an order, where that is beyond its limit
+    /// or rests on unheard devices. They follow last, and an owner of release 0.6.0 has none.
+    #[serde(skip)]
+    pub loads_left_alone: Option<Vec<(u16, u64)>>,
 }
 
 impl Response {

@@ -44,6 +44,7 @@ impl RegionView {
             products_missed: verdicts[1] == Verdict::Missed,
             confirmed: verdicts.map(|it| it == Verdict::Met),
             marked_loads: Some(self.marked_loads(commands_stale)),
+            loads_left_alone: Some(self.loads_left_alone()),
             partial_feeders: self.enrolled.all_at(window).enumerate().filter(is_partial).count(),
         }
     }

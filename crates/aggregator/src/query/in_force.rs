@@ -53,7 +53,7 @@ fn order(kind: OrderKind, region: Option<RegionId>, value: String) -> OrderInFor
     OrderInForce { kind, region, feeder: None, value, until: None, suspended_by: None }
 }
 
-fn describe(dispatch: Dispatch) -> (OrderKind, String) {
+pub fn describe(dispatch: Dispatch) -> (OrderKind, String) {
     let power = megawatts(dispatch.power_w);
     match (dispatch.trial, dispatch.ramp_s) {
         (Some(_), _) => (OrderKind::Test, format!("{} MW", dispatch.power_w as f64 / 1e6)),

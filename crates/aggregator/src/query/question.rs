@@ -89,18 +89,22 @@ pub type Parts = Vec<Result<Part, String>>;
 /// What earlier releases don't know comes last, where they don't look.
 pub fn encode_parts(parts: &Parts) -> Vec<u8> {
     let responses = parts.iter().flatten().filter_map(|part| part.response.as_ref());
+    let left_alone = Vec::from_iter(responses.clone().map(|it| &it.loads_left_alone));
     let (confirmed, marked): (Vec<_>, Vec<_>) = responses.map(|it| (it.confirmed, &it.marked_loads)).unzip();
-    postcard::to_stdvec(&(parts, confirmed, marked)).expect("answers encode")
+    postcard::to_stdvec(&(parts, confirmed, marked, left_alone)).expect("answers encode")
 }
 
 /// Empty if they can't be read.
 pub fn decode_parts(bytes: &[u8]) -> Parts {
     let (mut parts, rest): (Parts, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
     let (confirmed, rest): (Vec<[bool; 2]>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
-    let mut marked = postcard::from_bytes::<Vec<_>>(rest).unwrap_or_default().into_iter();
+    let (marked, rest): (Vec<_>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+    let (mut marked, mut left_alone) =
+        (marked.into_iter(), postcard::from_bytes::<Vec<_>>(rest).unwrap_or_default().into_iter());
     let responses = parts.iter_mut().flatten().filter_map(|part| part.response.as_mut());
     for (response, confirmed) in responses.zip(confirmed) {
         (response.confirmed, response.marked_loads) = (confirmed, marked.next().flatten());
+        response.loads_left_alone = left_alone.next().flatten();
     }
     parts
 }

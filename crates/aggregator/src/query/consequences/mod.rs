@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use nordlicht_api::reply::{OrderInForce, OrderKind, SuspendedBy};
 use nordlicht_api::request::Commitment;
 use nordlicht_api::{moment, schedule};
-use nordlicht_core::products::{Product, Quarter};
+use nordlicht_core::products::{Capacity, Product, Quarter};
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_wire::RegionId;
 
@@ -31,8 +31,8 @@ pub struct Change<'a> {
     pub after: &'a Settings,
     pub roster: &'a Roster,
     pub time: ClusterTime,
-    /// What the regions' dispatches and streams are clamped to now, where they are.
-    pub clamped_w: &'a BTreeMap<RegionId, i64>,
+    /// Of the regions for which it is known now.
+    pub capacities: &'a BTreeMap<RegionId, Capacity>,
 }
 
 impl Change<'_> {
@@ -52,7 +52,54 @@ impl Change<'_> {
             sentences.push((fate, sentence(fate, &what)));
         }
         sentences.sort_by_key(|(fate, _)| *fate);
-        sentences.into_iter().map(|(_, sentence)| sentence).collect()
+        let moves =
+            (0..self.after.regions.len() as RegionId).filter_map(|region| self.of_moved_power(region));
+        sentences.into_iter().map(|(_, sentence)| sentence).chain(moves).chain(self.of_batches()).collect()
+    }
+
+    /// What a region's dispatch or stream is clamped to at that time, or else its own watts. None if that is unknown.
+    fn power_w(&self, settings: &Settings, region: RegionId, time: ClusterTime) -> Option<i64> {
+        let dispatch = settings.regions[usize::from(region)].dispatch?;
+        let capacity = self.capacities.get(&region);
+        match dispatch.limit(&capacity.copied().unwrap_or_default(), settings.schedules.at(region, time)) {
+            Some(limit) => capacity.map(|_| limit.clamp(dispatch.power_w)),
+            None => Some(dispatch.power_w),
+        }
+    }
+
+    /// The first change in the power of a dispatch or a stream that itself stays as it is.
+    fn of_moved_power(&self, region: RegionId) -> Option<String> {
+        let [old, new] = [self.before, self.after].map(|it| it.regions[usize::from(region)].dispatch);
+        let dispatch = old.filter(|it| old == new && it.trial.is_none() && self.time < it.until)?;
+        let (kind, value) = in_force::describe(dispatch);
+        let what = format!("the {} of {value} in region {region}", kind.noun());
+        let starts =
+            (Quarter::of(self.time).0..).map(|it| ClusterTime(1000 * Quarter(it).start_ms()).max(self.time));
+        starts.take_while(|start| *start < dispatch.until).find_map(|start| {
+            let sold = [self.before, self.after].map(|it| it.schedules.at(region, start));
+            let when = if start == self.time {
+                "at once".to_owned()
+            } else {
+                format!("at {} UTC", date(start.ms()))
+            };
+            match [self.before, self.after].map(|it| self.power_w(it, region, start)) {
+                [Some(old_w), Some(new_w)] => (old_w != new_w).then(|| {
+                    format!("Moves {what} from {} to {}, {when}.", megawatts(old_w), megawatts(new_w))
+                }),
+                _ => (sold[0] != sold[1])
+                    .then(|| format!("May move {what}, {when}. The reserve is unknown now.")),
+            }
+        })
+    }
+
+    fn of_batches(&self) -> Option<String> {
+        let regions = (0..).zip(self.before.regions.iter().zip(&self.after.regions));
+        let changed =
+            Vec::from_iter(regions.filter(|(_, (old, new))| old.batches != new.batches).map(|(id, _)| id));
+        let are_on = self.after.regions[usize::from(*changed.first()?)].batches;
+        let what =
+            format!("batches of readings in {}, which delay windows by 0.8 s", numbered("region", &changed));
+        Some(sentence(if are_on { Fate::Begins(None) } else { Fate::Ends }, &what))
     }
 
     fn fates(&self) -> Vec<(Fate, OrderInForce)> {
@@ -85,8 +132,12 @@ impl Change<'_> {
 
     fn value(&self, fate: Fate, order: &OrderInForce) -> String {
         let is_power = matches!(order.kind, OrderKind::Dispatch | OrderKind::Stream);
-        match (fate, order.region.and_then(|id| self.clamped_w.get(&id))) {
-            (Fate::Ends | Fate::IsSuspended, Some(&watts)) if is_power => {
+        let clamped_w = |region: RegionId| {
+            let asked_w = self.before.regions[usize::from(region)].dispatch?.power_w;
+            self.power_w(self.before, region, self.time).filter(|watts| *watts != asked_w)
+        };
+        match (fate, order.region.and_then(clamped_w)) {
+            (Fate::Ends | Fate::IsSuspended, Some(watts)) if is_power => {
                 format!("{}, clamped to {}", order.value, megawatts(watts))
             }
             // While an order is suspended, nothing says what it will be clamped to.
@@ -119,7 +170,7 @@ impl Change<'_> {
         }
     }
 
-    /// One sentence for each region and product whose sales end, and one for those that begin.
+    /// One sentence for each region, product and terms whose sales end, and one for those that begin.
     fn of_sales(&self) -> Vec<(Fate, String)> {
         let regions = 0..self.after.regions.len() as RegionId;
         let mut sentences = Vec::new();
@@ -128,9 +179,11 @@ impl Change<'_> {
             let begins = Fate::Begins(self.after.suspension(region, self.time).map(in_force::cause));
             for (fate, own, other) in [(Fate::Ends, &old, &new), (begins, &new, &old)] {
                 let differing = own.iter().filter(|(key, sale)| other.get(key) != Some(sale));
-                let differing = Vec::from_iter(differing.map(|(_, sale)| *sale));
-                let products = differing.chunk_by(|one, next| one.product == next.product);
-                sentences.extend(products.map(|sales| (fate, sentence(fate, &name_sales(sales)))));
+                let mut alike = BTreeMap::<_, Vec<_>>::new();
+                for (_, sale) in differing {
+                    alike.entry((sale.product, terms(sale))).or_default().push(*sale);
+                }
+                sentences.extend(alike.values().map(|sales| (fate, sentence(fate, &name_sales(sales)))));
             }
         }
         sentences
@@ -165,7 +218,16 @@ fn sales(settings: &Settings, region: RegionId, time: ClusterTime) -> BTreeMap<(
     all.map(|sale| ((sale.product, sale.from), sale)).collect()
 }
 
-/// `sales` are of one region and product, in the order of time. There is at least one.
+/// What a sale has besides its size. None for a quarter in which nothing is sold.
+fn terms(sale: &Commitment) -> Option<String> {
+    (sale.mw > 0.0).then(|| match (sale.trigger_hz.zip(sale.hold_s), sale.deadband_mhz.zip(sale.full_mhz)) {
+        (Some((hz, hold_s)), _) => format!(" with a trigger of {hz} Hz and a hold of {hold_s} s"),
+        (_, Some((deadband_mhz, full_mhz))) => format!(" of {deadband_mhz} to {full_mhz} mHz"),
+        _ => String::new(),
+    })
+}
+
+/// `sales` are of one region and product, with the same terms, in the order of time. There is at least one.
 fn name_sales(sales: &[Commitment]) -> String {
     let (Commitment { region, product, from, .. }, until) = (sales[0], sales[sales.len() - 1].until);
     let sizes = sales.iter().map(|sale| sale.mw);
@@ -174,7 +236,11 @@ fn name_sales(sales: &[Commitment]) -> String {
     let has_gaps = until - from > sales.len() as u64 * Quarter::MS;
     let quarters = if has_gaps { format!("in {} quarters of an hour ", sales.len()) } else { String::new() };
     let (product, from, until) = (product.name(), date(from), date(until));
-    format!("the sale of {size} MW of {product} in region {region}, {quarters}from {from} to {until} UTC")
+    let what = match terms(&sales[0]) {
+        Some(terms) => format!("the sale of {size} MW of {product}{terms}"),
+        None => "a time without any response to the frequency".to_owned(),
+    };
+    format!("{what} in region {region}, {quarters}from {from} to {until} UTC")
 }
 
 /// Such as "region 3" or "feeders 0 to 4, 7".

@@ -1,4 +1,5 @@
 use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::power::Headroom;
 use nordlicht_core::orders::{self, Occasion};
 use nordlicht_core::products::{Booking, Trial};
 
@@ -17,8 +18,9 @@ fn words(orders: &[Order]) -> Vec<String> {
         let occasion = Occasion { at: NOON, given: None, version: 1, feeders: 30, is_before_format_5: false };
         orders::apply(&mut after, order, occasion).unwrap();
     }
-    let (before, clamped_w) = (&before.unwrap(), &[(2, 500_000)].into());
-    Change { before, after: &after, roster: &roster, time: NOON, clamped_w }.in_words()
+    let capacity = Capacity { reserve: Headroom { up_w: 500_000, down_w: 500_000 }, ..Capacity::default() };
+    let (before, capacities) = (&before.unwrap(), &[(2, capacity)].into());
+    Change { before, after: &after, roster: &roster, time: NOON, capacities }.in_words()
 }
 
 fn sale(hours_ahead: u32, watts: i64) -> Booking {
@@ -98,4 +100,31 @@ fn a_schedule_names_the_sales_that_it_replaces_however_far_ahead() {
           2027-01-12 18:00:00 UTC."
         ]
     );
+}
+
+#[test]
+fn a_schedule_names_the_power_that_it_moves_now_or_later() {
+    let band = |region, hours_ahead| {
+        let band = Booking { region, product: Product::AfrrUp, ..sale(hours_ahead, 100_000) };
+        Order::Schedule { bookings: vec![band] }
+    };
+    let stream = |region| Order::Stream { region, power_w: 2_000_000, hold_s: 3600 };
+    let clear = Order::ClearSchedule { region: None, quarters: Quarter::ALL };
+    assert_eq!(
+        words(&[band(2, 0), stream(2), clear])[2],
+        "Moves the stream of +2 MW in region 2 from +0.1 MW to +0.5 MW, at once."
+    );
+    assert_eq!(words(&[stream(2), band(2, 1)]).len(), 1, "the stream has ended by then");
+    assert!(words(&[stream(1), band(1, 0)])[2].starts_with("May move the stream"));
+}
+
+#[test]
+fn a_sale_of_nothing_the_terms_of_ffr_and_batches_are_named() {
+    let load = |booking| Order::Schedule { bookings: vec![booking] };
+    assert!(words(&[load(sale(1, 0))])[0].starts_with("Begins a time without any response to the frequency"));
+    let ffr = Booking { product: Product::Ffr, trigger: Some(Default::default()), ..sale(1, 1000) };
+    assert!(
+        words(&[load(ffr)])[0].contains("of ffr with a trigger of 49.7 Hz and a hold of 30 s in region 1")
+    );
+    assert!(words(&[Order::Batches { region: Some(1), on: true }])[0].starts_with("Begins batches"));
 }
