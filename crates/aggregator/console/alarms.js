@@ -1,7 +1,7 @@
 // What needs an operator's attention, the gravest first.
 
 import { byId, clock, count, date, exactMegawatts, exactShare, fill, make, some } from "./dom.js";
-import { load } from "./heat.js";
+import { load, loadMarks } from "./heat.js";
 import { PROMISED_MS } from "./timeline.js";
 
 /** A takeover or an election is over sooner. */
@@ -180,18 +180,25 @@ export class Alarms {
 
   /** @param {Status} status @param {Picture} picture */
   #feeders(status, { feeders, placements }) {
-    const over = feeders
+    const beyond = feeders
       .map((it) => ({ id: it.id, share: placements[it.id] ? Math.abs(load(it, placements[it.id])) : 0 }))
-      .filter(({ id, share }) => share > OVERLOAD && this.#lasts(`over ${id}`, true, 2 * BRIEF_MS))
+      .filter(({ share }) => share > OVERLOAD);
+    const over = beyond
+      .filter(({ id }) => this.#lasts(`over ${id}`, true, 2 * BRIEF_MS))
       .sort((a, b) => b.share - a.share)
       .map(({ id, share }) => `${id} at ${(share * 100).toFixed(0)}%`);
-    if (over.length) this.#raise("grave", `OVER LIMIT: ${some("feeder", over)}.`);
+    if (over.length) this.#raise("grave", `OVER LIMIT: ${some("feeder", over)}.`, over);
     this.#marked(status, "overloaded", "grave", "OVERLOADED");
     this.#marked(status, "at_risk", "warning", "AT RISK OF OVERLOAD");
+    this.#marked(status, "unknown", "warning", "LOAD UNKNOWN");
+    this.#marked(status, "in_doubt", "warning", "LOAD IN DOUBT");
     const apart = status.regions.flatMap((region) => region.disagreeing_feeders);
     const hertz = apart.map((it) => `${it.feeder} at ${it.median_hz.toFixed(2)} Hz`);
     if (apart.length) this.#raise("warning", `FREQUENCY DISAGREES: ${some("feeder", hertz)}.`);
-    const limited = status.regions.flatMap((region) => region.limited_feeders.map((it) => it.feeder));
+    const [marks, beyondIds] = [loadMarks(status), new Set(beyond.map(({ id }) => id))];
+    const limited = status.regions
+      .flatMap((region) => region.limited_feeders.map((it) => it.feeder))
+      .filter((id) => !beyondIds.has(id) && (marks.get(id)?.mark ?? "in_doubt") === "in_doubt");
     if (this.#lasts("limited", limited.length > 0))
       this.#raise("warning", `HELD WITHIN LIMIT: ${some("feeder", limited)}.`);
     this.#regions(
@@ -201,7 +208,9 @@ export class Alarms {
       (it) => Boolean(it.withheld_feeders?.disagreeing),
       0,
     );
-    this.#regions(status, "warning", "HELD WITHIN LIMIT", (it) => Boolean(it.withheld_feeders?.limited));
+    this.#regions(status, "warning", "HELD WITHIN LIMIT", ({ withheld_feeders: it }) =>
+      Boolean(it?.limited && !(it.marked.overloaded || it.marked.at_risk || it.marked.unknown)),
+    );
   }
 
   /**
@@ -212,7 +221,7 @@ export class Alarms {
     const loads = status.regions.flatMap((region) => region.marked_loads ?? []);
     const lasting = loads.filter((it) => it.mark === mark && this.#lasts(`${mark} ${it.feeder}`, true));
     const feeders = lasting.map((it) => it.feeder);
-    if (feeders.length) this.#raise(kind, `${title}: ${some("feeder", feeders)}.`);
+    if (feeders.length) this.#raise(kind, `${title}: ${some("feeder", feeders)}.`, feeders);
     this.#regions(status, kind, title, (it) => Boolean(it.withheld_feeders?.marked?.[mark]));
   }
 
@@ -231,8 +240,8 @@ export class Alarms {
     return performance.now() - since >= afterMs;
   }
 
-  /** @param {string} kind @param {string} text */
-  #raise(kind, text) {
-    this.#raised.push(make("p", kind, text));
+  /** @param {string} kind @param {string} text @param {(number | string)[]} all what the text names only some of */
+  #raise(kind, text, all = []) {
+    this.#raised.push(Object.assign(make("p", kind, text), { title: all.join(", ") }));
   }
 }

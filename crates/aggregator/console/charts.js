@@ -155,7 +155,8 @@ export class Charts {
         text.style.color = colour;
         return number === null ? [] : [text];
       });
-      const known = id === "response" && window ? [mark(megawattDoubt(window)), knownFor(window)] : [];
+      const known =
+        id === "response" && window ? [mark(megawattDoubt(window)), make("span", "", knownFor(window))] : [];
       const lacks = id === "activation" && point.someCommanded && !values.length;
       const why = point.withheld ? "withheld from viewers" : "a region has no commands; choose one";
       fill(byId(`${id}-values`), ...values, ...known, lacks ? why : "");

@@ -1,8 +1,10 @@
-// Finding one device.
+// Finding one device, and keeping its facts up to date.
 
-import { get } from "./api.js";
-import { byId, date, make } from "./dom.js";
+import { get, sessionOver } from "./api.js";
+import { byId, date, fill, make } from "./dom.js";
 import { readId } from "./numbers.js";
+
+const REFRESH_MS = 2000;
 
 /** @param {string} id @returns {Promise<string[][]>} */
 async function facts(id) {
@@ -25,14 +27,17 @@ export function offerSearch(picture) {
     event.preventDefault();
     const id = /** @type {HTMLInputElement} */ (byId("device-id")).value;
     byId("device").replaceChildren();
-    const [search, asked] = [++searches, date(picture.status?.time ?? 0)];
-    const found = [
-      ["Device", `${id}, at ${asked} UTC`],
-      ...(await facts(id).catch((error) => [["Error", error.message]])),
-    ];
-    if (search !== searches) return;
-    byId("device").replaceChildren(
-      ...found.flatMap(([name, value]) => [make("dt", "", name), make("dd", "", value)]),
-    );
+    for (const [search, over] = [++searches, sessionOver()]; search === searches && !over.aborted; ) {
+      const found = [
+        ["Device", `${id}, at ${date(picture.status?.time ?? 0)} UTC`],
+        ...(await facts(id).catch((error) => [["Error", error.message]])),
+      ];
+      if (search !== searches || over.aborted) return;
+      fill(
+        byId("device"),
+        ...found.flatMap(([name, value]) => [make("dt", "", name), make("dd", "", value)]),
+      );
+      await new Promise((wake) => setTimeout(wake, REFRESH_MS));
+    }
   };
 }

@@ -6,8 +6,15 @@ import { byId, make } from "./dom.js";
 const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
 const yes = /** @type {HTMLButtonElement} */ (byId("yes"));
 
-/** A refusal's cause. The page's fields have kW. @param {Error} error */
-export const causeOf = ({ message }) => message.replace(", and limits are in watts", "");
+/** A refusal's cause, in the words of the page's fields. @param {Error} error */
+export const causeOf = ({ message }) =>
+  message
+    .replace(", and limits are in watts", "")
+    .replace(/(repeat the order with|add) --force.*/, 'tick "even if it looks like a mistake"')
+    .replace(
+      /\b(deadband|full)_mhz \((\d+)\)/g,
+      (_, name, mhz) => `"${name === "full" ? "Full" : "Deadband"}" (${mhz} mHz)`,
+    );
 
 /** Whoever was about to stop the fleet must learn that it has failed, so that dialog stays. */
 export function closeUnlessStop() {

@@ -12,7 +12,7 @@ const [EXPORT, IDLE, IMPORT] = [
 
 export class Heat {
   #canvas = /** @type {HTMLCanvasElement} */ (byId("heat"));
-  /** @type {{ x: number, y: number, width: number, height: number, window: Aggregate, placement: Placement }[]} */
+  /** @type {{ x: number, y: number, width: number, height: number, window: Aggregate, placement: Placement, mark: string }[]} */
   #cells = [];
   /** @type {MouseEvent | null} */
   #pointer = null;
@@ -26,8 +26,9 @@ export class Heat {
     }
   }
 
-  /** @param {Aggregate[]} feeders @param {Placement[]} placements by feeder */
-  draw(feeders, placements) {
+  /** @param {Aggregate[]} feeders @param {Placement[]} placements by feeder @param {Status | null} status */
+  draw(feeders, placements, status) {
+    const marks = loadMarks(status);
     const placed = feeders.filter((feeder) => placements[feeder.id]);
     const regions = [...Map.groupBy(placed, (feeder) => placements[feeder.id].region)].sort(
       ([a], [b]) => a - b,
@@ -57,17 +58,19 @@ export class Heat {
       pen.fillText(String(region), LABEL / 2 - 4, top + height / 2);
       row.forEach((window, index) => {
         const [x, y] = [LABEL + (index % columns) * width, top + Math.floor(index / columns) * height];
-        this.#cells.push({ x, y, width, height, window, placement: placements[window.id] });
+        const mark = markInWords(marks.get(window.id));
+        this.#cells.push({ x, y, width, height, window, placement: placements[window.id], mark });
       });
       top += Math.ceil(row.length / columns) * height;
     }
-    for (const { x, y, window, placement } of this.#cells) {
+    for (const { x, y, window, placement, mark } of this.#cells) {
       const [share, kind] = [load(window, placement), doubt(window)];
-      const over = Math.abs(share) > 1;
+      const over = Math.abs(share) > 1 || isGrave(marks.get(window.id));
       // A doubtful load gets no colour, which would pass for a measurement of the whole feeder.
       pen.fillStyle = over ? "#fff" : kind ? patterns[window.stale ? "stale" : "partial"] : colour(share);
       pen.fillRect(Math.round(x), y, Math.round(x + width) - Math.round(x) - 1, height - 1);
-      const label = width > 110 ? `${window.id}: ${kind.toUpperCase() || `${signed(share * 100, 0)}%`}` : "";
+      const label =
+        width > 110 ? `${window.id}: ${(mark || kind).toUpperCase() || `${signed(share * 100, 0)}%`}` : "";
       pen.fillStyle = over || (!kind && Math.abs(share) > 0.6) ? "#000" : "#fff";
       pen.fillText(over ? `! ${label}`.trim() : label, x + (width - 1) / 2, y + height / 2);
     }
@@ -79,14 +82,14 @@ export class Heat {
     const cell = this.#cells.find(
       ({ x, y, width, height }) => left >= x && left < x + width && top >= y && top < y + height,
     );
-    const { window, placement } = cell ?? this.#cells[0] ?? {};
+    const { window, placement, mark } = cell ?? this.#cells[0] ?? {};
     if (!window) return;
     const when = `window ${clock(window.window_start)} to ${clock(window.window_end)}`;
     /** @param {string} kind */
     const marked = (kind) => count(this.#cells.filter(({ window }) => doubt(window) === kind).length);
     const facts = cell
       ? [
-          `Feeder ${window.id}`,
+          `Feeder ${window.id} ${mark.toUpperCase()}`.trim(),
           `${ifHeard(window, signed(window.power_w / 1e6, 3))} of ${(placement.limit_w / 1e6).toFixed(3)} MW`,
           `${window.median_hz?.toFixed(3) ?? "no"} Hz`,
           `coverage ${coverage(window)} ${doubt(window).toUpperCase()}`,
@@ -103,6 +106,19 @@ export class Heat {
     byId("feeder").textContent = facts.join(" · ");
   }
 }
+
+/** @type {Record<LoadMark, string>} */
+const MARKS = { in_doubt: "in doubt", unknown: "unknown", at_risk: "at risk", overloaded: "overloaded" };
+
+/** By feeder. @param {Status | null} status */
+export const loadMarks = (status) =>
+  new Map(status?.regions.flatMap((region) => region.marked_loads ?? []).map((it) => [it.feeder, it]));
+
+/** @param {MarkedLoad | undefined} marked */
+export const markInWords = (marked) => (marked ? MARKS[marked.mark] : "");
+
+/** Whether the load is, or may be, beyond the limit. @param {MarkedLoad | undefined} marked */
+export const isGrave = (marked) => marked?.mark === "overloaded" || marked?.mark === "at_risk";
 
 /** A share of the limit. @param {Aggregate} window @param {Placement} placement */
 export const load = (window, placement) => window.power_w / Math.max(1, placement.limit_w);

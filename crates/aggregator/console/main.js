@@ -19,7 +19,7 @@ import { offerSearch } from "./device.js";
 import { closeUnlessStop } from "./dialog.js";
 import { byId, clock, some } from "./dom.js";
 import { Heat } from "./heat.js";
-import { offerOrders } from "./order-form.js";
+import { offerOrders, withForce } from "./order-form.js";
 import { Orders, switching } from "./orders.js";
 import { drawNodes, drawRegions, drawTiles } from "./panels.js";
 import { Past } from "./past.js";
@@ -71,6 +71,8 @@ const firstState = () => ({
   /** The aggregator that the status is from. */
   statusFrom: "",
   placementVersion: 0,
+  /** How many this page has made. A schedule that was asked for before the last is out of date. */
+  scheduleChanges: 0,
   isOperator: false,
   /** If there are any, the token gives orders only for these. @type {number[]} */
   regions: [],
@@ -207,12 +209,14 @@ async function fetchLoadsAndSettings() {
   picture.settings = settings;
   if (loads instanceof Error) throw loads;
   picture.feeders = loads.feeders;
-  heat.draw(picture.feeders, picture.placements);
+  heat.draw(picture.feeders, picture.placements, picture.status);
 }
 
 async function drawSchedule() {
+  const changes = state.scheduleChanges;
   const schedule = await get("schedule", 10_000).catch(() => outlook.say("NOT LIVE."));
-  if (schedule && picture.status) outlook.draw(schedule, picture.status, state.chosen);
+  if (schedule && picture.status && changes === state.scheduleChanges)
+    outlook.draw(schedule, picture.status, state.chosen);
 }
 
 function watch() {
@@ -258,7 +262,7 @@ function watch() {
 
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  const { choose, order, region, by, end } = target.dataset;
+  const { choose, order, region, by, end, noun } = target.dataset;
   if (choose) {
     state.chosen = state.chosen === Number(choose) ? null : Number(choose);
     past.choose(state.chosen);
@@ -266,12 +270,20 @@ document.addEventListener("click", ({ target }) => {
   }
   if (order) orders.give(switching(order, region));
   if (order || end) byId("granted").replaceChildren();
-  if (end) orders.give(ending(end));
+  if (end) orders.give(withForce(ending(end, noun)));
   state.worstBy = by ?? state.worstBy;
   draw();
 });
 byId("dismiss").onclick = () => orders.dismissFailed();
-offerOrders((order) => orders.give(order));
+offerOrders(async (order) => {
+  const reply = await orders.give(order);
+  if (reply && order.path.includes("schedule")) {
+    state.scheduleChanges++;
+    outlook.say("", "Loading…");
+    drawSchedule();
+  }
+  return reply;
+});
 offerSearch(picture);
 offerSignIn({ signIn, signOut }, orders);
 draw();

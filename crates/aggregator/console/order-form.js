@@ -4,12 +4,22 @@ import { byId, clock, make } from "./dom.js";
 import { readId, readNumber } from "./numbers.js";
 
 /** @typedef {Record<string, number>} Values */
-/** @typedef {{ name: string, fields: Record<string, string>, order: (values: Values) => [string, string, object] }} Kind */
+/** @typedef {{ name: string, verb?: string, fields: Record<string, string>, order: (values: Values) => [string, string, object] }} Kind */
 
 const REGION = { id: "Region" };
 const LENGTH = { for_s: "For, s" };
 /** How many decimals of a field the cluster keeps. The other fields are whole numbers. @type {Record<string, number>} */
 const DECIMALS = { mw: 6, kw: 3, percent: 1 };
+/** The most that a field without a sign takes. @type {Record<string, number>} */
+const MOST = {
+  id: 65_535,
+  for_s: 1e9,
+  ramp_s: 1e9,
+  deadband_mhz: 65_535,
+  full_mhz: 65_535,
+  kw: 1e9,
+  w_per_device: 1e9,
+};
 /** @param {number} amount */
 const way = (amount) => (amount ? `, which ${amount > 0 ? "raises" : "lowers"} the frequency` : "");
 
@@ -58,6 +68,7 @@ const KINDS = {
   },
   "clear-schedule": {
     name: "Clear a schedule",
+    verb: "Clear",
     fields: REGION,
     order: ({ id }) => [`Clear the whole schedule of region ${id}`, `regions/${id}/schedule/clear`, {}],
   },
@@ -80,12 +91,16 @@ function fieldsOf(kind) {
 /** @param {string} kind @param {FormData} form @returns {Promise<[string, string, BodyInit]>} */
 async function read(kind, form) {
   if (kind in KINDS) {
-    const values = Object.entries(KINDS[kind].fields).map(([name, label]) => [
-      name,
-      name === "id"
-        ? readId(label, String(form.get(name)))
-        : readNumber(label, String(form.get(name)), DECIMALS[name] ?? 0),
-    ]);
+    const values = Object.entries(KINDS[kind].fields).map(([name, label]) => {
+      const typed = String(form.get(name));
+      const value = name === "id" ? readId(label, typed) : readNumber(label, typed, DECIMALS[name] ?? 0);
+      if (name === "id" && value > MOST.id) throw new Error(`There is no ${label.toLowerCase()} ${value}`);
+      if (name in MOST && value < 0) throw new Error(`${label}: "${typed}" must not be negative`);
+      if (value > MOST[name]) throw new Error(`${label}: "${typed}" is too large`);
+      if (name === "percent" && Math.abs(value) > 100)
+        throw new Error(`${label}: "${typed}" is not from -100 to 100`);
+      return [name, value];
+    });
     const [what, path, body] = KINDS[kind].order(Object.fromEntries(values));
     return [what, path, JSON.stringify(body)];
   }
@@ -99,13 +114,19 @@ async function read(kind, form) {
   ];
 }
 
+/** The order, forced if the form's box is ticked. The tick is for one order only. @param {Order} order @returns {Order} */
+export function withForce(order) {
+  const box = /** @type {HTMLInputElement} */ (byId("force"));
+  if (!box.checked) return order;
+  box.checked = false;
+  const path = `${order.path}${order.path.includes("?") ? "&" : "?"}force=true`;
+  return { ...order, path, note: `${order.note ?? ""} It is not checked for mistakes.`.trim() };
+}
+
 /** @param {(order: Order) => Promise<{ time: number, warnings?: string[] } | undefined>} give */
 export function offerOrders(give) {
   const form = /** @type {HTMLFormElement} */ (byId("order-form"));
-  const [kind, force] = [
-    /** @type {HTMLSelectElement} */ (byId("kind")),
-    /** @type {HTMLInputElement} */ (byId("force")),
-  ];
+  const kind = /** @type {HTMLSelectElement} */ (byId("kind"));
   kind.append(
     ...Object.entries(KINDS).map(([id, { name }]) =>
       Object.assign(new Option(name, id), { id: `${id}-kind` }),
@@ -118,20 +139,14 @@ export function offerOrders(give) {
   // A second click may come before the file is read and the dialog covers the form.
   let isReading = false;
   const submit = async () => {
-    const [data, given, isForced] = [new FormData(form), kind.value, force.checked];
+    const [data, given] = [new FormData(form), kind.value];
     isReading = true;
-    const [what, plain, body] = await read(given, data).finally(() => {
+    const [what, path, body] = await read(given, data).finally(() => {
       isReading = false;
     });
-    [force.checked, byId("granted").textContent] = [false, ""];
-    const reply = await give({
-      subject: `${given}/${data.has("id") ? Number(data.get("id")) : "all"}`,
-      verb: "Give",
-      what,
-      note: isForced ? "It is not checked for mistakes." : undefined,
-      path: isForced ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain,
-      body,
-    });
+    byId("granted").textContent = "";
+    const subject = `${given}/${data.has("id") ? Number(data.get("id")) : "all"}`;
+    const reply = await give(withForce({ subject, verb: KINDS[given]?.verb ?? "Give", what, path, body }));
     if (!reply) return;
     const warnings = make("span", "bad", (reply.warnings ?? []).join(" "));
     byId("granted").replaceChildren(`${clock(reply.time).slice(0, 8)} UTC. Done: ${what}. `, warnings);

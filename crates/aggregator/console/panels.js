@@ -63,6 +63,7 @@ export function drawTiles(status, chosen) {
       knownFor(now),
       megawattDoubt(now),
     ),
+    tile("Endurance, min", ...endurance(regions)),
     tile("Coverage", coverage(now), `${count(now.devices)} of ${count(now.enrolled)}`),
     loop
       ? tile(
@@ -73,6 +74,19 @@ export function drawTiles(status, chosen) {
         )
       : tile("Loop, ms", "–", "no command timed", ""),
   );
+}
+
+/** That of the regions that run out first, with a note. @param {Region[]} regions @returns {[string, string]} */
+function endurance(regions) {
+  const withDevices = regions.filter((region) => region.enrolled > 0);
+  const known = withDevices.flatMap((region) => region.energy ?? []);
+  if (!known.length) return ["–", regions.some((region) => region.withheld_feeders) ? "withheld" : "unknown"];
+  const [up, down] = /** @type {const} */ (["endurance_up_min", "endurance_down_min"]).map((way) =>
+    Math.floor(Math.min(...known.map((energy) => energy[way]))),
+  );
+  const among =
+    known.length < withDevices.length ? `least of only ${known.length} regions` : "the least of any region";
+  return [`↑${up} ↓${down}`, regions.length > 1 ? among : "at full activation"];
 }
 
 /** An order is newer than the window, so it goes with the frequency that it answers. @param {Region[]} regions */

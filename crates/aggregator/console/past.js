@@ -20,6 +20,8 @@ export class Past {
   /** @type {number | null} */
   #region = null;
   #asked = 0;
+  /** The charts end at the present, or did when they were loaded. */
+  #isLatest = true;
   #until = /** @type {HTMLInputElement} */ (byId("until"));
   #span = /** @type {HTMLSelectElement} */ (byId("span"));
   #live;
@@ -33,7 +35,11 @@ export class Past {
     byId("earlier").onclick = () => upTo(shown().end - shown().span / 2, shown().span);
     byId("later").onclick = () => upTo(shown().end + shown().span / 2, shown().span);
     byId("live").onclick = () => this.goLive();
-    this.#span.onchange = () => upTo(shown().end, Number(this.#span.value));
+    this.#span.onchange = () => {
+      const [span, isLatest] = [Number(this.#span.value), this.#isLatest];
+      if (isLatest && span === LIVE_MS) this.goLive();
+      else upTo(isLatest ? live.end : shown().end, span);
+    };
     this.#until.onchange = () => {
       // A year that is still being typed is no time to fetch.
       if (this.#until.valueAsNumber > shown().span) upTo(this.#until.valueAsNumber, shown().span);
@@ -59,6 +65,7 @@ export class Past {
   async show(from, to) {
     const [asked, span] = [++this.#asked, Math.max(Math.round(to - from), SHORTEST_MS)];
     [this.timeline, this.note] = [new Timeline(span, span, to), "loading…"];
+    this.#isLatest = to >= this.#live.end;
     this.#showControls(span, date(to).replace(" ", "T"));
     try {
       for (const [name, ms] of STEPS.filter(([, ms]) => span / ms <= MOST_POINTS)) {
@@ -93,6 +100,7 @@ export class Past {
   goLive() {
     [this.timeline, this.note] = [null, ""];
     this.#asked++;
+    this.#isLatest = true;
     this.#showControls(this.#live.span, "");
   }
 

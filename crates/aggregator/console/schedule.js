@@ -22,8 +22,11 @@ function inWords({ region, from, until, up_w, down_w }) {
 }
 
 /** @param {Commitment} sale */
-const saleInWords = ({ region, product, from, until, mw }) =>
-  `${region} (${mw} MW of ${product} from ${date(from).slice(0, 16)} to ${date(until).slice(0, 16)} UTC)`;
+function saleInWords({ region, product, from, until, mw, trigger_hz, hold_s }) {
+  const terms = trigger_hz ? ` at ${trigger_hz} Hz for ${hold_s} s,` : "";
+  const what = mw ? `${mw} MW of ${product}${terms}` : "no response to the frequency";
+  return `${region} (${what} from ${date(from).slice(0, 16)} to ${date(until).slice(0, 16)} UTC)`;
+}
 
 export class Outlook {
   /** @type {import("uplot")} */
@@ -90,8 +93,16 @@ export class Outlook {
     const later = schedule.commitments.filter((it) => isShown(it.region) && it.until > times[QUARTERS]);
     const calm = sold.length || later.length ? "The present reserve covers it." : "Nothing is committed.";
     this.say(troubles.join(" "), calm);
-    const sales = later.toSorted((a, b) => a.from - b.from).map(saleInWords);
-    byId("later-sales").textContent = later.length ? `Beyond this chart: ${some("region", sales)}.` : "";
+    /** @param {string} title @param {Commitment[]} sales */
+    const list = (title, sales) =>
+      sales.length
+        ? [`${title}: ${some("region", sales.toSorted((a, b) => a.from - b.from).map(saleInWords))}.`]
+        : [];
+    const withTerms = sold.filter((it) => (it.product === "ffr" || !it.mw) && !later.includes(it));
+    byId("later-sales").textContent = [
+      ...list("In this chart", withTerms),
+      ...list("Beyond this chart", later),
+    ].join(" ");
   }
 
   /** @param {string} trouble */

@@ -38,7 +38,7 @@ function merged(orders) {
   return [{ ...first, value, region: null, suspended_by: null }];
 }
 
-/** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {MayOrder} mayOrder */
+/** A button's `data-end` and `data-noun` name what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {MayOrder} mayOrder */
 export function drawStanding({ status, orders }, audit, mayOrder) {
   if (!status) return;
   const [byKind, before] = [Map.groupBy(orders, (it) => it.kind), authors];
@@ -51,8 +51,8 @@ export function drawStanding({ status, orders }, audit, mayOrder) {
     const [[name, subject], id] = [KINDS[kind], feeder ?? region ?? "all"];
     const place = id === "all" ? "all" : `${feeder === null ? "region" : "feeder"} ${id}`;
     const end = make("button", "", "End");
-    end.dataset.end = `${subject}/${id}`;
-    end.setAttribute("aria-label", `End the ${subject} of ${place}`);
+    Object.assign(end.dataset, { end: `${subject}/${id}`, noun: kind });
+    end.setAttribute("aria-label", `End the ${kind} of ${place}`);
     const mayEnd = mayOrder(region ?? undefined) && ["setpoint", "dispatch", "limit"].includes(subject);
     const key = [name, place, ...(kind === "stream" ? [] : [value, until])].join();
     const author = audit.author(status, subject, id) || before.get(key) || "–";
@@ -69,14 +69,14 @@ export function drawStanding({ status, orders }, audit, mayOrder) {
   fillTable(byId("standing"), rows);
 }
 
-/** @param {string} subject @returns {Order} */
-export function ending(subject) {
+/** @param {string} subject @param {string | undefined} noun its kind of order @returns {Order} */
+export function ending(subject, noun) {
   const [kind, id] = subject.split("/");
   const isLimit = kind === "limit";
   return {
     subject,
     verb: "End",
-    what: `End the ${kind} of ${isLimit ? "feeder" : "region"} ${id}`,
+    what: `End the ${noun} of ${isLimit ? "feeder" : "region"} ${id}`,
     note: isLimit ? "The feeder returns to the default limit." : "It ends at once, without a ramp.",
     path: isLimit ? `feeders/${id}/limit` : `regions/${id}/${kind}/clear`,
     body: isLimit ? '{"limit_w":null}' : undefined,

@@ -31,6 +31,11 @@ interface Total extends Aggregate {
 
 type LoadMark = "overloaded" | "at_risk" | "in_doubt" | "unknown";
 
+interface MarkedLoad {
+  feeder: number;
+  mark: LoadMark;
+}
+
 interface Region extends Aggregate {
   epoch: number;
   controller: number | null;
@@ -59,7 +64,8 @@ interface Region extends Aggregate {
   commands_stale: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
   capped_feeders: number[];
-  marked_loads: { feeder: number; mark: LoadMark }[] | null;
+  marked_loads: MarkedLoad[] | null;
+  energy: { endurance_up_min: number; endurance_down_min: number } | null;
   withheld_feeders: {
     disagreeing: number;
     limited: number;
@@ -208,6 +214,8 @@ interface Commitment {
   from: number;
   until: number;
   mw: number;
+  trigger_hz?: number | null;
+  hold_s?: number | null;
 }
 
 interface Schedule {

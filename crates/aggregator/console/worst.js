@@ -1,13 +1,15 @@
 // The few feeders that are furthest from well.
 
 import { byId, coverage, doubt, fillTable, ifHeard, make, mark, signed } from "./dom.js";
-import { load } from "./heat.js";
+import { isGrave, load, loadMarks, markInWords } from "./heat.js";
 
 const ROWS = 8;
+/** The table grows up to this, to list every feeder that is overloaded or at risk. */
+const MOST_ROWS = 100;
 
 /** @param {Picture} picture @param {number | null} chosen a region @param {string} by */
 export function drawWorst({ status, feeders, placements }, chosen, by) {
-  const regions = status?.regions ?? [];
+  const [regions, marks] = [status?.regions ?? [], loadMarks(status)];
   /** @param {Aggregate} feeder */
   const apart = ({ id, median_hz }) => {
     const region = regions[placements[id].region]?.median_hz;
@@ -20,7 +22,9 @@ export function drawWorst({ status, feeders, placements }, chosen, by) {
   ]);
   /** @type {Record<string, (feeder: Aggregate) => number>} */
   const badness = {
-    load: (feeder) => Math.abs(load(feeder, placements[feeder.id])),
+    // A silent feeder's window has no load, so its mark counts for more.
+    load: (feeder) =>
+      Math.abs(load(feeder, placements[feeder.id])) + (isGrave(marks.get(feeder.id)) ? 1e9 : 0),
     coverage: (feeder) => -feeder.devices / feeder.enrolled,
     frequency: (feeder) => apart(feeder) + (disagreeing.has(feeder.id) ? 100 : 0),
   };
@@ -30,10 +34,16 @@ export function drawWorst({ status, feeders, placements }, chosen, by) {
         enrolled && placements[id] && (chosen ?? placements[id].region) === placements[id].region,
     )
     .sort((a, b) => badness[by](b) - badness[by](a))
-    .slice(0, ROWS);
+    .slice(0, MOST_ROWS)
+    .filter(({ id }, rank) => rank < ROWS || (by === "load" && isGrave(marks.get(id))));
   const rows = worst.map((feeder) => {
     const share = load(feeder, placements[feeder.id]);
-    const state = disagreeing.has(feeder.id) ? "disagrees" : (bounds.get(feeder.id) ?? doubt(feeder));
+    const marked = marks.get(feeder.id);
+    const state =
+      (isGrave(marked) && markInWords(marked)) ||
+      (disagreeing.has(feeder.id) ? "disagrees" : bounds.get(feeder.id)) ||
+      doubt(feeder) ||
+      (Math.abs(share) > 1 ? "over limit" : markInWords(marked));
     const cells = [
       String(feeder.id),
       String(placements[feeder.id].region),

@@ -42,7 +42,7 @@ function pageFor(t, region) {
 }
 
 for (const [name, openDialog] of Object.entries({
-  End: (page) => click(page, "End the dispatch of region 1"),
+  End: (page) => click(page, "End the stream of region 1"),
   "a dispatch": (page) => propose(page, "dispatch", { id: "1", ...DISPATCH }),
 })) {
   test(`${name} over one sender's stream doesn't end another's`, async (t) => {

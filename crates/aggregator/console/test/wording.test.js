@@ -144,7 +144,7 @@ async function overStream(t, path, openDialog) {
 }
 
 test("End ends a stream that goes on", async (t) => {
-  const end = (page) => click(page, "End the dispatch of region 4");
+  const end = (page) => click(page, "End the stream of region 4");
   assert.equal(await overStream(t, "/dispatch/clear", end), 200);
 });
 
