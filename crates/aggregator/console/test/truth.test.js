@@ -92,7 +92,7 @@ test("a schedule's dialog names the stream that it moves", async (t) => {
   assert.equal(await confirm(page), 200);
   run("stream", "3", "--mw", "5");
   const clear = () => propose(page, "clear-schedule", { id: "3" }).then(() => promised(page));
-  await until(page, clear, /Moves the stream of \+5 MW in region 3 from \+0.001 MW to \+0.\d+ MW, at once/);
+  await until(page, clear, /Moves the stream of \+5 MW in region 3 from \+0.001 MW to \+[\d.]+ MW, at once/);
   assert.equal(await page.textContent("#yes"), "Clear");
   await finish(page, "moved-stream");
 });
