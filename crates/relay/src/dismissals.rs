@@ -23,11 +23,14 @@ pub struct Dismissals {
 }
 
 impl Dismissals {
-    pub fn on_roster(&mut self, before: &Roster, roster: &Roster) {
+    /// If the roster `before` was a backup's, moved devices are prompted too. A welcome may have named their former
+    /// feeder, and no gateway corrects a device that sends from its right seat.
+    pub fn on_roster(&mut self, before: &Roster, roster: &Roster, was_backups: bool) {
         for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()) {
             let Some((old, new)) = before.table(feeder).zip(roll.table()) else { continue };
             if old.ended_count() != new.ended_count() {
-                let revoked = new.terms().filter(|(_, term)| term.is_revoked());
+                let revoked =
+                    new.terms().filter(|(_, term)| term.is_revoked() || was_backups && !term.is_open());
                 let held = |index| Some((old.holder(index)?, Seat { feeder, index }));
                 self.new.extend(revoked.flat_map(|(seats, _)| seats).filter_map(held));
             }

@@ -165,7 +165,8 @@ impl Reception {
         }
         if !Arc::ptr_eq(&self.roster, roster) {
             self.directory.on_new_roster();
-            self.dismissals.on_roster(&self.roster, roster);
+            let was_backups = self.map.as_ref().is_some_and(|old| old.settings.restored_to.is_some());
+            self.dismissals.on_roster(&self.roster, roster, was_backups);
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         self.census.configure(map, roster);
