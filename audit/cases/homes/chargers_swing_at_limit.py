@@ -15,9 +15,7 @@ from .site import Site
 LIMIT_W = 60_000
 
 
-@timed_case
-def chargers_swing_at_limit(stage: Stage) -> Wrong | None:
-    boxes = [Charger(f"box{number}", react_s=2, late_s=(4 + number / 4) * stage.control) for number in range(8)]
+def holds_steady(stage: Stage, boxes: list[Charger]) -> Wrong | None:
     site = Site(stage, boxes, 8 * OFFER_W)
     site.limit_feeder(LIMIT_W)
     time.sleep(30)
@@ -27,3 +25,9 @@ def chargers_swing_at_limit(stage: Stage) -> Wrong | None:
         f"30 to 90 s after the limit, the feeder is at {min(shares.values):.0%} to {max(shares.values):.0%} of it"
     )
     return verdict(outside_s < 3, f"{evidence}, and outside 80 to 100% for {outside_s:.0f} s")
+
+
+@timed_case
+def chargers_swing_at_limit(stage: Stage) -> Wrong | None:
+    boxes = [Charger(f"box{number}", react_s=2, late_s=(4 + number / 4) * stage.control) for number in range(8)]
+    return holds_steady(stage, boxes)

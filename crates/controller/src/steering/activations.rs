@@ -17,8 +17,11 @@ use super::swing::{Swing, Ways};
 const PROMPT: Duration = Duration::from_millis(350);
 /// So has one that waits, whatever it has stated.
 const PATIENT: Duration = Duration::from_millis(2500);
+/// One that states the longest wait may still give what it was told this long ago. A charger takes a limit only every
+/// 5 s, and its car and its meter each take as long again.
+const LINGERING: Duration = Duration::from_secs(15);
 /// A load that is older than the rest of this says nothing of how devices follow.
-const KEPT: Duration = Duration::from_secs(8);
+const KEPT: Duration = Duration::from_secs(18);
 
 /// The least and the most of some activations.
 #[derive(Clone, Copy, Debug)]
@@ -131,7 +134,8 @@ impl Activations {
                 prompt.most += share * most.clamp(lowest, highest);
             }
         }
-        let followed = if load.overruling == 0 { patient } else { changes.span(sampled, PATIENT, 0.0) };
+        let lingers = [waits.up, waits.down].iter().any(|[.., (_, longest)]| *longest > 0.0);
+        let followed = changes.span(sampled, if lingers { LINGERING } else { PATIENT }, 0.0);
         Recent { prompt, patient, followed, unshown_w: changes.greatest_moves_w(sampled, devices.late()) }
     }
 }
