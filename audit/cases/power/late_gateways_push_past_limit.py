@@ -7,10 +7,12 @@ It is a race, so the power is cut three times. Control: the frequency steps 3 s 
 import time
 from signal import SIGKILL
 
-from harness import Fleet, Trace, wait_for
+from harness import Fleet, wait_for
+from harness.waiting import RECOVERY_S
 
-from ..case import Stage, Wrong, need, timed_case
+from ..case import Stage, Wrong, case, need
 from ..steering import batteries
+from .held_orders import ordered_loads_w
 
 LIMIT_W = 75_000
 
@@ -23,7 +25,7 @@ def wait_for_an_ack(fleet: Fleet, acked: int) -> None:
         time.sleep(0.002)
 
 
-@timed_case
+@case
 def late_gateways_push_past_limit(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([30], appliances=batteries(30, 2_000))
     cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
@@ -40,8 +42,8 @@ def late_gateways_push_past_limit(stage: Stage) -> Wrong | None:
         wait_for_an_ack(fleet, acked)
         time.sleep(3 * stage.control)
         fleet.set_hz(50.11)
-        if (peak := max(Trace(fleet.load_w, 2.5).values) / LIMIT_W) > 1.05:
+        if (peak := max(ordered_loads_w(fleet, 2.5)) / LIMIT_W) > 1.05:
             return Wrong(f"a push took the feeder to {peak:.0%} of its limit, after power cut {cut}")
-        wait_for("the push", lambda: fleet.load_w() > 0.9 * LIMIT_W, 5)
+        wait_for("the push", lambda: fleet.load_w() > 0.9 * LIMIT_W, 5 + RECOVERY_S)
         cluster.wait_until_healthy()
     return None

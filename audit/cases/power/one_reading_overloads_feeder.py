@@ -3,12 +3,11 @@
 One solar inverter feeds in 400 W, and its meter gives that in mW. Control must not drive the feeder over its limit.
 """
 
-import time
+from harness import Appliance
 
-from harness import Appliance, Trace
-
-from ..case import Stage, Wrong, timed_case, verdict
+from ..case import Stage, Wrong, case, verdict
 from ..steering import batteries
+from .held_orders import ordered_loads_w
 
 
 class Inverter(Appliance):
@@ -24,16 +23,11 @@ class Inverter(Appliance):
         return self.power_w(0), 0, 0
 
 
-@timed_case
+@case
 def one_reading_overloads_feeder(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([20], appliances=batteries(19, 2_000))
     cluster.order("feeder-limit", "0", "--watts", "50000")
     fleet.appliances[19] = Inverter(-400 if stage.control else -400_000)
     fleet.switch_on([19])
-    time.sleep(5)
-    load = Trace(fleet.load_w, 30)
-    over_s = load.seconds_with(lambda watts: watts > 52_500)
-    return verdict(
-        over_s < 3,
-        f"the feeder of 50 kW truly drew up to {max(load.values) / 1000:.0f} kW, and was over for {over_s:.0f} of 30 s",
-    )
+    most_w = max(ordered_loads_w(fleet, 35))
+    return verdict(most_w <= 52_500, f"orders took the feeder of 50 kW to {most_w / 1000:.0f} kW")

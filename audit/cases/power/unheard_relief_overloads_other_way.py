@@ -5,24 +5,20 @@ No order may take the feeder past its limit, in either direction. Control: they 
 
 import time
 
-from harness import Trace
+from harness import soon
 
-from ..case import Stage, Wrong, need, timed_case, verdict
+from ..case import Stage, Wrong, case, need, verdict
 from ..steering import batteries
+from .held_orders import ordered_loads_w
 
 
-@timed_case
+@case
 def unheard_relief_overloads_other_way(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.settled([50, 50], appliances=batteries(50, 1500) + batteries(50))
     cluster.order("feeder-limit", "0", "--watts", "25000")
     time.sleep(6)
-    need(20_000 < fleet.load_w() < 25_000, "the feeder is not at its limit")
+    need(soon(lambda: 20_000 < fleet.load_w() < 25_000), "the feeder is not at its limit")
     fleet.deaf = set(range(35)) if stage.control else set()
     fleet.delay_s = lambda device, port: None if device < 35 else 0
-    trace = Trace(fleet.load_w, 30)
-    over_s = trace.seconds_with(lambda watts: watts < -25_000)
-    return verdict(
-        over_s < 0.5,
-        f"the limit is 25 kW each way; the load goes to {min(trace.values) / 1000:.1f} kW, "
-        f"and feeds in too much for {over_s:.1f} of 30 s",
-    )
+    least_w = min(ordered_loads_w(fleet, 30))
+    return verdict(least_w >= -25_000, f"orders took a feeder of 25 kW to {least_w / 1000:.1f} kW")

@@ -1,0 +1,20 @@
+"""Limits that only an order can break. The reversions of a stall cannot, so such a case may gate CI."""
+
+import time
+
+from harness import Fleet, wait_for
+
+
+def ordered_loads_w(fleet: Fleet, seconds: float) -> list[float]:
+    """What feeder 0 draws under the orders that its devices hold, whenever one applies a command in that time."""
+    loads_w: list[float] = []
+
+    def on_applied(_device: int, _epoch: int) -> None:
+        here = (it for it in fleet.devices.values() if it.feeder == 0)
+        loads_w.append(sum(fleet.appliances[it.id].wanted_w(it.order or 0) for it in here))
+
+    before, fleet.on_applied = fleet.on_applied, on_applied
+    time.sleep(seconds)
+    wait_for("a command", lambda: loads_w)
+    fleet.on_applied = before
+    return loads_w
