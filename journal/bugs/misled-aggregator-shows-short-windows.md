@@ -6,4 +6,4 @@
 
 **Cause and fix:** its time was 200 ms behind, which has the effect of [a gateway's being ahead](misled-gateway-shows-short-windows.md).
 
-**Tests:** the case of this name, and `rig/deterministic/tests/lopsided.rs`.
+**Test:** the case of this name. `rig/deterministic/tests/lopsided.rs` plays such starts too, but has not been run without the fix.

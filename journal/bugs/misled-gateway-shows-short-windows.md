@@ -8,4 +8,4 @@
 
 **Fix:** a word states when it was made at the earliest, and the aggregator compares that with the request on its own monotonic clock. [Cluster time has bounds](../time-bounds.md) has the options and the cost.
 
-**Tests:** the case of this name, and `rig/deterministic/tests/lopsided.rs`.
+**Test:** the case of this name. `rig/deterministic/tests/lopsided.rs` plays such starts too, but has not been run without the fix.
