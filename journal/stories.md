@@ -49,6 +49,20 @@ The first row's stories differ a little from the others': they had no mounts und
 Before the fix of seed 709, a sweep of seeds 0 to 999 had 5 failures: 446, 468, 709, 785, and 162, where a copy of a lost disk had survived under a mount point. It played 2,263 enrolments, 2,226 restores and 3,901 starts on a wrong folder.
 After it, seeds 1000 to 1499 had 2. Seed 1392 is like 785. In seed 1039 a gateway is back on the backup's folder, its partner is dead, and [no memo tells](bugs/restore-undoes-folder-commit.md), so a second of readings is lost unnamed.
 
+## With starts in any order
+
+Old copies of lost disks are played again, and from seed 2000 on the nodes start in any order. About 600 seeds from 2000 on found these:
+
+| Seeds | Find | Outcome |
+|---|---|---|
+| 2002, 2017 | An enrolment at a tentative time leaves its feeders `stale` | By design, and now allowed |
+| 2228 | No loss can name a feeder whose enrolment no disk has | The lost roster's mark names that time, and now counts |
+| 2290 | A further restore took a count for sound that the earlier restore had left in doubt | Fixed: no file counts as older than the restore while that comparison is due |
+| 2435 | An old folder passed for whole | [Fixed](bugs/old-folder-passes-for-refilled.md) |
+| 2563 | A log had just withdrawn a loss, and was gone after the restore | Fixed: what only that log had is named again |
+
+After that, seeds 3000 to 3999 lost no reading and no revocation unnamed. One kept [a needless mark](bugs/backup-in-recovery-stays-stale.md).
+
 ## Left to try
 
 Memos that hold each log's length, and not only its run, would show an old snapshot without the aggregators. They would have to be written every few seconds.
