@@ -2,7 +2,7 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (39)
+## Open (40)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
@@ -30,6 +30,7 @@
 - [restarting-relays-revert-devices](bugs/restarting-relays-revert-devices.md): each of two relays crashes every 2.4 s, in turn.
 - [resting-members-slow-steps](bugs/resting-members-slow-steps.md): while most of a large region's members rest, four hard cases take longer to a command than their tests once allowed.
 - [returned-uplink-reverts-devices](bugs/returned-uplink-reverts-devices.md): a feeder's uplink fails for 42 s, while commands still reach it, and returns during a ramp.
+- [seldom-meters-swing-feeder](bugs/seldom-meters-swing-feeder.md): a region has only eight chargers, which send values every 5 s, all in step.
 - [several-returned-logs-stay-marked](bugs/several-returned-logs-stay-marked.md): The fix of returned-readings-stay-marked leaves it.
 - [site-loss-late](bugs/site-loss-late.md): Behind concentrators it no longer shows.
 - [slow-hellos-expire-later-commands](bugs/slow-hellos-expire-later-commands.md): for 40 s, what devices send to relays takes 85 ms longer, with sites 20 ms apart.
@@ -61,7 +62,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (979)
+## Fixed or closed (978)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -806,7 +807,6 @@
 - [second-restore-shows-short-windows](bugs/second-restore-shows-short-windows.md): after late-mount-after-restore-is-refused, the restore was repeated on the real disks, with `use-this-disk`.
 - [secrets-in-clear](bugs/secrets-in-clear.md): with `listen` on loopback and `public` on a network, or with `--api http://HOST`, tokens crossed the network unencrypted.
 - [segment-missing](bugs/segment-missing.md): a deleted segment that was not the newest went unnoticed: no loss, no `stale`, two copies.
-- [seldom-meters-swing-feeder](bugs/seldom-meters-swing-feeder.md): a region has only eight chargers, which send values every 5 s, all in step.
 - [set-aside-never-grants](bugs/set-aside-never-grants.md): a coordinator that had set its log aside was up, and granted no lease.
 - [setpoint-beyond-ratings](bugs/setpoint-beyond-ratings.md): One sample of 65,535 W became the baseline of a 4 kW battery, which then got setpoints of 63 kW, against its order.
 - [setpoint-hides-no-effect](bugs/setpoint-hides-no-effect.md): in a region without a controller, `stream` printed only `Done` and exited 0, while `status` said `CLAMPED to 0 MW`.
