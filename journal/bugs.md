@@ -2,9 +2,11 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (40)
+## Open (42)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
+- [backup-in-recovery-stays-stale](bugs/backup-in-recovery-stays-stale.md): It has not been shown on real processes.
+- [current-window-lags-unmarked](bugs/current-window-lags-unmarked.md): behind delayed links, three unmarked current windows lacked readings that had been acked 1.3 to 1.6 s before, where 1.2 s are promised.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [drain-reverts-slow-region](bugs/drain-reverts-slow-region.md): each of 24 regions has one battery with a meter of 2.4 s.
 - [drift-expires-commands](bugs/drift-expires-commands.md): with no fault, sites 16 ms apart, and clocks that drift by the permitted 1,000 ppm each way, 9 of 48 steps took up to 712 ms.
