@@ -109,6 +109,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [What lies between a client and the aggregators](between-client-and-aggregator.md)
 - [Following every reading](following.md)
 - [Open files: `export --final`, `--device` and `energy`](open-files.md)
+- [What can still change](the-horizon.md)
 
 ## Control
 
@@ -136,6 +137,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Publishing a feeder's least and most load](feeders-at-risk.md)
 - [The quorum is logged](logged-quorum.md)
 - [Regions of slow meters](slow-regions.md)
+- [Who is still there?](who-is-still-there.md)
+- [Up and down are never added](up-and-down.md)
 
 ## Orders, time and restores
 
@@ -155,6 +158,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Previews of orders](previews.md)
 - [The coordinator in three crates](coordinator-crates.md)
 - [Names, invariants, and the end of running beside 0.5.0](names-and-invariants.md)
+- [Cluster time has bounds](time-bounds.md)
+- [After a restore, all is in doubt until evidence clears it](restore-in-doubt.md)
 
 ## Placement and overload
 
@@ -183,6 +188,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Retries that get somewhere](retries-that-get-somewhere.md)
 - [A move costs only what it must](cheaper-moves.md)
 - [A minority without acks, and a return during congestion](minorities-and-congestion.md)
+- [One budget for a gateway's side work](side-work-budget.md)
 
 ## Scale
 
@@ -223,6 +229,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The outside check of 0.6: saved readings](checks-of-0.6-saved.md)
 - [The outside check of the speed work](checks-of-the-speed-work.md), [a rehearsal of the final check](rehearsal-of-the-final-check.md), and [the final check of 0.6](final-check-of-0.6.md)
 - [A gate that survives stalls](a-gate-that-survives-stalls.md): which cases CI plays
+- [Three outside tests of 0.6.0](outside-tests-of-0.6.md)
 
 ## Bugs
 

@@ -48,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, [Edits; 3])| {
     let disk = MemoryDisk::new();
     disk.restore(&Snapshot(names.into_iter().chain([list_name]).zip(bodies.map(record)).collect()));
 
-    let rebuilt = nordlicht_archive::rebuild(&Archive(Arc::new(disk)), FOUNDED, None, |_| {});
+    let rebuilt = nordlicht_archive::rebuild(&Archive(Arc::new(disk)), FOUNDED, Default::default(), |_| {});
     assert!(
         rebuilt.is_ok() || !manifest_edits.is_empty() || !roster_edits.is_empty() || !list_edits.is_empty()
     );

@@ -8,7 +8,7 @@ import urllib.request
 
 from harness import wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .concentrator import alone
 
 
@@ -19,7 +19,7 @@ def is_well() -> bool:
         return False
 
 
-@case
+@timed_case
 def idle_callers_fail_health(stage: Stage) -> Wrong | None:
     alone(stage, 4, "--health", "127.0.0.1:9001")
     wait_for("its health", is_well)

@@ -15,7 +15,7 @@ from pathlib import Path
 from harness import wait_for
 from harness.station import START_DATA
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 
 STATION, IDLE, PATIENCE_S = ("127.0.0.1", 19998), 1000, 5
 DATA_STARTED = b"\x0b"
@@ -58,7 +58,7 @@ def hold(are_open: threading.Event) -> None:
         time.sleep(0.5)
 
 
-@case
+@timed_case
 def idle_callers_lock_out_control_room(stage: Stage) -> Wrong | None:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -11,13 +11,13 @@ from contextlib import suppress
 
 from harness import wait_for
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, timed_case, verdict
 from .concentrator import ADDRESS, alone
 
 DEVICES, HELLO, WAIT, ANSWERED_DIRECT = 300, b"\x55", 0x70, b"\x71"
 
 
-@case
+@timed_case
 def stray_notice_frees_all(stage: Stage) -> Wrong | None:
     cluster = alone(stage, DEVICES)
     host, port = socket.inet_aton(cluster.host("relay:0")), cluster.port("relay:0")

@@ -8,14 +8,14 @@ import time
 
 from harness import Trace, within
 
-from ..case import Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, need, timed_case, verdict
 from .charger import OFFER_W, Charger, Profile
 from .site import Site
 
 PAUSE_S = 75
 
 
-@case
+@timed_case
 def limit_overrides_owners_pause(stage: Stage) -> Wrong | None:
     planned = Charger("planned", [Profile(0, [(0, 16, 3), (PAUSE_S, 0, 3)])])
     site = Site(stage, [planned, sudden := Charger("sudden")], 2 * OFFER_W)

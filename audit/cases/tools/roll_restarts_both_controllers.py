@@ -32,8 +32,11 @@ def roll_restarts_both_controllers(stage: Stage) -> Wrong | None:
     release.write_text(release.read_text().replace("\n", '\n[ "$1" != controller ] || exit 2\n', 1))
     is_rolled = machines("roll", "controller")
     time.sleep(3)
-    up = [it["id"] for it in cluster.status()["nodes"] if it["role"] == "controller" and it["state"] == "up"]
+
+    def up() -> list[int]:
+        return [it["id"] for it in cluster.status()["nodes"] if it["role"] == "controller" and it["state"] == "up"]
+
     return verdict(
-        up and soon(lambda: fleet.commanded() == 8),
-        f"the roll has succeeded: {is_rolled}; controllers that are up: {up}; {fleet.commanded()} of 8 devices obey",
+        soon(lambda: up() and fleet.commanded() == 8),
+        f"the roll has succeeded: {is_rolled}; controllers that are up: {up()}; {fleet.commanded()} of 8 devices obey",
     )
