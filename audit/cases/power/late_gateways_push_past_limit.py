@@ -7,12 +7,12 @@ It is a race, so the power is cut three times. Control: the frequency steps 3 s 
 import time
 from signal import SIGKILL
 
-from harness import Fleet, wait_for
+from harness import Fleet, wait_for, within
 from harness.waiting import RECOVERY_S
 
-from ..case import Stage, Wrong, case, need
+from ..case import Stage, Wrong, case, need, timed_case
 from ..steering import batteries
-from .held_orders import ordered_loads_w
+from .held_orders import recording_orders
 
 LIMIT_W = 75_000
 
@@ -25,8 +25,7 @@ def wait_for_an_ack(fleet: Fleet, acked: int) -> None:
         time.sleep(0.002)
 
 
-@case
-def late_gateways_push_past_limit(stage: Stage) -> Wrong | None:
+def play(stage: Stage, push_s: float) -> Wrong | None:
     cluster, fleet = stage.settled([30], appliances=batteries(30, 2_000))
     cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
     gateways = cluster.named("gateway")
@@ -42,8 +41,22 @@ def late_gateways_push_past_limit(stage: Stage) -> Wrong | None:
         wait_for_an_ack(fleet, acked)
         time.sleep(3 * stage.control)
         fleet.set_hz(50.11)
-        if (peak := max(ordered_loads_w(fleet, 2.5)) / LIMIT_W) > 1.05:
+        with recording_orders(fleet) as loads_w:
+            time.sleep(2.5)
+            has_pushed = within(push_s, lambda: fleet.load_w() > 0.9 * LIMIT_W)
+        if (peak := max(loads_w) / LIMIT_W) > 1.05:
             return Wrong(f"a push took the feeder to {peak:.0%} of its limit, after power cut {cut}")
-        wait_for("the push", lambda: fleet.load_w() > 0.9 * LIMIT_W, 5 + RECOVERY_S)
+        if not has_pushed:
+            return Wrong(f"no push came within {2.5 + push_s} s of the step, after power cut {cut}")
         cluster.wait_until_healthy()
     return None
+
+
+@case
+def late_gateways_push_past_limit(stage: Stage) -> Wrong | None:
+    return play(stage, 5 + RECOVERY_S)
+
+
+@timed_case
+def late_gateways_push_in_time(stage: Stage) -> Wrong | None:
+    return play(stage, 5)
