@@ -104,10 +104,14 @@ class Charger:
     late_s: float = 0
     """It first calls after so long."""
     tls: ssl.SSLContext | None = None
+    profile_s: int | None = None
+    """For its line of config. By default the line leaves that key out."""
     is_online: bool = True
     connections: int = 0
     limits: list[tuple[float, float]] = field(default_factory=list)
     """When it was sent each profile that begins at once, and its amperes."""
+    least_a: float = float("inf")
+    """The least in any profile that it was sent, also in one that begins later."""
 
     def __post_init__(self) -> None:
         self.keys = {MEASURANDS: ENERGY, "MeterValueSampleInterval": "60", "HeartbeatInterval": "300"}
@@ -121,7 +125,8 @@ class Charger:
         """Returns its line of config."""
         self.loop = asyncio.new_event_loop()
         background(self.loop.run_until_complete, self.run())
-        return f'ocpp = {{ id = "{self.id}", password = "{PASSWORD}" }}'
+        life = f", profile_s = {self.profile_s}" if self.profile_s else ""
+        return f'ocpp = {{ id = "{self.id}", password = "{PASSWORD}"{life} }}'
 
     def do(self, work: Coroutine[Any, Any, object]) -> None:
         asyncio.run_coroutine_threadsafe(work, self.loop).result(30)
@@ -295,6 +300,7 @@ class Point(ChargePoint):
             schedule["duration"],
             sent["charging_profile_id"],
         )
+        box.least_a = min(box.least_a, *(amps for _, amps, _ in profile.periods))
         if rate := profile.rate(box.now() + 1):
             box.limits.append((time.monotonic(), rate[0]))
         await asyncio.sleep(box.save_s)

@@ -12,7 +12,7 @@ import time
 from harness import within
 from harness.tools import export
 
-from ..case import Stage, Wrong, case, verdict
+from ..case import Stage, Wrong, case, timed_case, verdict
 from ..dispatch import dispatch
 from .charger import CAR_A, VOLTS, Charger
 from .site import Site
@@ -20,10 +20,11 @@ from .site import Site
 RESERVE_W = 7 * (CAR_A - 6) * VOLTS
 
 
-@case
-def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
+def play(stage: Stage, profile_s: int | None, outlasts_s: float) -> Wrong | None:
     steered = [Charger("three"), Charger("one", car_phases=1), Charger("slow", fixed_meter_s=7, save_s=2)]
     chargers = [*steered, Charger("refusing", refuses=True)]
+    for charger in chargers:
+        charger.profile_s = profile_s
     home = Site(stage, chargers)
 
     def draw(amps: float, give_or_take: float = 0, seconds: float = 40) -> bool:
@@ -54,10 +55,20 @@ def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
         return Wrong(f"a setpoint after the stop leaves {chargers}")
     if not stage.control:
         home.agent.kill()
-        if not within(32, lambda: not any(it.is_limited for it in steered)):
-            return Wrong(f"32 s after the agent's death, they are {chargers}")
+        if not within(outlasts_s, lambda: not any(it.is_limited for it in steered)):
+            return Wrong(f"{outlasts_s} s after the agent's death, they are {chargers}")
 
     apart_s = min(later[0] - it[0] for charger in steered for it, later in itertools.pairwise(charger.limits))
-    least_a = min(amps for charger in steered for _, amps in charger.limits)
+    least_a = min(charger.least_a for charger in steered)
     has_said = "it refuses a charging profile" in home.log()
     return verdict(apart_s >= 3 and least_a >= 6 and has_said, f"profiles are {apart_s} s apart: {chargers}")
+
+
+@case
+def chargers_take_a_dispatch(stage: Stage) -> Wrong | None:
+    return play(stage, None, 32)
+
+
+@timed_case
+def chargers_take_short_profiles(stage: Stage) -> Wrong | None:
+    return play(stage, 10, 11)
