@@ -234,8 +234,34 @@ mod tests {
         assert_eq!(read([0, 2000].map(|ms| (ms, vec![one.clone()]))), [3680.0], "it has one phase");
         let beside_three = [&[one.clone()][..], &phased(CURRENT, "16")].concat();
         assert_eq!(read([0, 2000].map(|ms| (ms, beside_three.clone()))), [0.0; 0]);
-        for bad in [value(POWER, "NaN", json!({"phase": "L2"})), value(POWER, "1", json!({"unit": "kvar"}))] {
+        let [nan, comma] = ["NaN", "1,5"].map(|figure| value(POWER, figure, json!({"phase": "L2"})));
+        for bad in [nan, comma, value(POWER, "1", json!({"unit": "kvar"}))] {
             assert_eq!(read([0, 2000].map(|ms| (ms, vec![one.clone(), bad.clone()]))), [0.0; 0]);
+        }
+    }
+
+    #[test]
+    fn the_current_is_that_of_the_highest_phase_and_the_neutral_adds_nothing() {
+        let phases = [("L1-N", "1380", "6"), ("L2", "1840", "8"), ("L3", "1610", "7"), ("N", "9", "9")];
+        let values = Vec::from_iter(phases.into_iter().flat_map(|(phase, watts, amps)| {
+            [(POWER, watts), (CURRENT, amps)]
+                .map(|(name, figure)| value(name, figure, json!({"phase": phase})))
+        }));
+        let mut meter = Meter::default();
+        meter.on_values(0, &json!([{"timestamp": date(0), "sampledValue": values}]));
+        assert_eq!(
+            meter.take(0),
+            Some(Ok(Measured { power_w: 4830.0, current_a: Some(8.0), may_be_sum: false }))
+        );
+    }
+
+    #[test]
+    fn a_value_counts_only_if_its_date_is_within_two_seconds() {
+        for (ahead_ms, counts) in [(-2001, false), (-1900, true), (1900, true), (2001, false)] {
+            let entries = json!([{"timestamp": date(10_000 + ahead_ms), "sampledValue": [power("900")]}]);
+            let mut meter = Meter::default();
+            assert_eq!(meter.on_values(10_000, &entries).off_ms, (!counts).then_some(ahead_ms));
+            assert_eq!(meter.take(10_000 + WAIT_MS).is_some(), counts, "{ahead_ms}");
         }
     }
 

@@ -3,6 +3,7 @@ use serde_json::{Value, json};
 use super::bench::{Bench, START_MS, config};
 use super::model::{Charger, DEFAULT, OF_TRANSACTION, Profile, limit};
 use super::*;
+use crate::ocpp::frame::ms_of;
 
 const OFFER_W: u32 = 6900;
 
@@ -32,7 +33,15 @@ fn a_profile_is_in_tenths_of_an_ampere_never_under_the_minimum_and_ends_by_itsel
     for (activation, amps) in [(600, 10.0), (999, 6.1), (1000, 6.0)] {
         bench.activation = activation;
         bench.run(40);
-        let schedule = &last_call(&bench, "SetChargingProfile")[3]["csChargingProfiles"]["chargingSchedule"];
+        let (sent_ms, call) = bench.heard.iter().rfind(|it| it.1[2] == "SetChargingProfile").unwrap();
+        let profile = &call[3]["csChargingProfiles"];
+        let schedule = &profile["chargingSchedule"];
+        let [from_ms, start_ms, until_ms] =
+            [&profile["validFrom"], &schedule["startSchedule"], &profile["validTo"]]
+                .map(|it| ms_of(it).unwrap());
+        assert_eq!((from_ms, until_ms), (start_ms, start_ms + 1000 * schedule["duration"].as_i64().unwrap()));
+        assert_eq!(until_ms, sent_ms / 1000 * 1000 + 30_000);
+        assert!(start_ms <= *sent_ms, "{profile} is sent at {sent_ms}");
         assert_eq!(schedule["chargingSchedulePeriod"], json!([{"startPeriod": 0, "limit": amps}]));
         assert_eq!(bench.charger.amps, amps);
         assert_eq!(limit(&bench.charger.profiles, bench.wall_ms + 30_000).0, 32.0);
@@ -118,7 +127,10 @@ fn one_that_ignores_its_limit_offers_nothing_for_ten_minutes_whatever_its_connec
     bench.run(60);
     assert_eq!(bench.offer_w(), OFFER_W, "1 A is within a meter's error");
     bench.activation = 1000;
-    bench.run(30);
+    bench.run(20);
+    assert_eq!(bench.offer_w(), OFFER_W, "a car has 20 s");
+    bench.run(10);
+    assert_eq!(bench.offer_w(), 0);
     bench.activation = 0;
     bench.hang_up(1000);
     bench.run(5);
