@@ -190,7 +190,8 @@ mod tests {
             cluster.moved_from(&map, (Mono(now.0), TimeBounds { earliest: now, latest: now }))
         };
         assert_eq!([moved_from(now, (cut, 1)), moved_from(cut, (now, 1))], [Window::NEVER; 2]);
-        let with_backlogs = crate::live::feed::open_from(cut.window());
+        // The horizon, the time to settle and a clock's error are 3,210 windows, and it goes back to a span's start.
+        let with_backlogs = cut.window().minus(3250);
         assert_eq!([moved_from(cut, (cut, 1)), moved_from(cut, (now, 2))], [with_backlogs; 2]);
     }
 }
