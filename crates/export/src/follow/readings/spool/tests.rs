@@ -72,7 +72,8 @@ fn each_reading_is_delivered_once_however_it_is_grouped_and_wherever_the_power_f
         };
         for step in 0..60 {
             if random.random_bool(0.15) {
-                follower.disks[[RECENT, OLD][step as usize % 2]].stop_after(Some(random.random_range(0..6)));
+                let steps = random.random_range(0..6);
+                [RECENT, OLD].into_iter().for_each(|log| follower.disks[log].stop_after(Some(steps)));
             }
             let outcome = match random.random_range(0..10) {
                 0 => Err(anyhow::anyhow!("killed")),
