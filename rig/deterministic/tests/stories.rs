@@ -80,9 +80,13 @@ fn the_time_after_a_lone_folders_end_is_named_with_or_without_a_witness() {
     for sound in [&blind[0], &witnessed[0]] {
         let times = || sound.exported.iter().map(|(_, time_ms)| *time_ms);
         let last_ms = times().filter(|it| Some(it - 300_000) < times().min()).max();
+        let next_ms = times().filter(|it| Some(*it) > last_ms).min();
         assert!(
-            sound.losses.iter().all(|it| it.possible && Some(it.from + 2000) > last_ms),
-            "{:?}",
+            sound
+                .losses
+                .iter()
+                .all(|it| it.possible && Some(it.from + 2000) > last_ms && Some(it.until) <= next_ms),
+            "{:?} between {last_ms:?} and {next_ms:?}",
             sound.losses
         );
     }

@@ -24,12 +24,14 @@ const TO_SHOW: Micros = 2 * SECOND;
 /// From the last outage's end until all before it is sealed and counted.
 const TO_COUNT: Micros = 60 * SECOND;
 
-/// An enrolment at the tentative time of a restore leaves its feeders stale up to the step of the time.
-fn is_undated(view: &View, feeder: FeederId, window: Window) -> bool {
-    view.copies.has_undone(&(window..window.plus(1)), |doubt| doubt.reseated.contains(&feeder))
-}
-
 impl Stage {
+    /// An enrolment at the tentative time of a restore leaves its feeders stale up to the step of the time.
+    fn is_undated(&self, view: &View, feeder: FeederId, window: Window) -> bool {
+        let is_marked =
+            |doubt: &Miscount| doubt.reseated.contains(&feeder) && doubt.windows.end != Window::NEVER;
+        self.undated.contains(&feeder) && view.copies.has_undone(&(window..window.plus(1)), is_marked)
+    }
+
     fn book(&self) -> &Book {
         self.world.oracle.book.as_ref().expect("a story has a book")
     }
@@ -111,10 +113,11 @@ impl Stage {
     fn losses(&self, view: &View) -> Vec<Loss> {
         let doubts = view.copies.catalogue().into_iter().flat_map(|it| &it.recalled.miscounts);
         let lost =
-            doubts.filter(|it| self.register.is_none() && it.feeders.contains(&Miscount::EVERY_FEEDER));
+            doubts.filter(|it| self.may_have_lost_enrolment && it.feeders.contains(&Miscount::EVERY_FEEDER));
+        let known = self.world.log.cluster().roster.feeders().len() as FeederId;
         let named = lost.map(|doubt| {
             let (from, until) = (doubt.windows.start.start_ms(), doubt.windows.end.start_ms());
-            let feeders = Vec::from_iter(0..=FEEDERS.len() as FeederId);
+            let feeders = Vec::from_iter(known..=FEEDERS.len() as FeederId);
             Loss {
                 at: until,
                 feeders,
@@ -152,11 +155,9 @@ impl Stage {
         self.check_seatings(&export)?;
         let mut counts = BTreeMap::<_, u64>::new();
         export.iter().for_each(|it| *counts.entry((it.feeder, Window::of_ms(it.time_ms))).or_default() += 1);
-        for shown in self
-            .shown_windows()
-            .iter()
-            .filter(|it| it.window() < old && !(it.stale && is_undated(&view, it.id, it.window())))
-        {
+        let mut due = self.shown_windows();
+        due.retain(|it| it.window() < old && !(it.stale && self.is_undated(&view, it.id, it.window())));
+        for shown in &due {
             check_settled(shown, counts.get(&(shown.id, shown.window())).copied().unwrap_or(0), &losses)?;
             self.tally.final_windows += u64::from(shown.is_final);
         }
@@ -196,7 +197,7 @@ impl Stage {
         let mut due =
             self.book().windows().filter(|&(feeder, window)| window < old && !is_beside_loss(feeder, window));
         let is_excused =
-            |&(feeder, window): &_| views.iter().any(|(view, _)| is_undated(view, feeder, window));
+            |&(feeder, window): &_| views.iter().any(|(view, _)| self.is_undated(view, feeder, window));
         if let Some((feeder, window)) = due.find(|key| finals.get(key) != Some(&2) && !is_excused(key)) {
             let own = shown.iter().filter(|it| (it.id, it.window()) == (feeder, window)).map(brief);
             return Err(format!(

@@ -91,6 +91,10 @@ struct Stage {
     forgotten: BTreeSet<u16>,
     /// What the operator has enrolled, while every order is known to stand.
     register: Option<operator::Register>,
+    /// A disk is gone that may have been the last with an enrolment.
+    may_have_lost_enrolment: bool,
+    /// The feeders that the operator may have changed while the time was tentative.
+    undated: BTreeSet<FeederId>,
     replies: BTreeMap<u64, Result<Reply, Refusal>>,
     checks_windows: bool,
     tally: StoryTally,
@@ -156,6 +160,8 @@ impl Stage {
             revoked: BTreeSet::new(),
             forgotten,
             register,
+            may_have_lost_enrolment: false,
+            undated: BTreeSet::new(),
             replies,
             checks_windows: true,
             tally,

@@ -100,15 +100,39 @@ impl Stage {
         homes.into_iter().map(row).collect()
     }
 
+    /// The feeders that these rows take a device from, or give one to.
+    fn feeders_of(&self, rows: &[Row]) -> Vec<FeederId> {
+        let roster = &self.world.log.cluster().roster;
+        let of_row = |row: &Row| {
+            let (device, to) = match *row {
+                Row::Enrol { device, feeder, .. }
+                | Row::Move { device, feeder, .. }
+                | Row::Reinstate { device, feeder, .. } => (device, Some(feeder)),
+                Row::Revoke { device } => (device, None),
+            };
+            roster.seat(device).map(|seat| seat.feeder).into_iter().chain(to)
+        };
+        rows.iter().flat_map(of_row).collect()
+    }
+
+    fn is_time_sure(&self) -> bool {
+        self.views().iter().any(|(view, _)| !view.is_tentative)
+    }
+
     /// A refusal is the cluster's right while it is in trouble.
     pub fn enrol(&mut self) -> Result<(), String> {
         let (rows, upload, is_well) = (self.draw_rows(), self.rng.random(), self.is_well().is_ok());
         let is_calm =
             is_well && self.suffered.is_empty() && self.folders.are_mounted() && self.dead.is_empty();
+        let (feeders, was_sure) = (self.feeders_of(&rows), self.is_time_sure());
         let answer = match self.request(Request::Stage { upload, part: 0, rows: rows.clone() }, false) {
             Some(Ok(_)) => self.request(Request::Order(Order::Enrol { upload, parts: 1 }), false),
             _ => Some(Err(Refusal::Unavailable)),
         };
+        let is_dated = was_sure && self.is_time_sure();
+        if !is_dated && !matches!(answer, Some(Err(_))) {
+            self.undated.extend(feeders);
+        }
         match (&answer, &mut self.register) {
             (Some(Ok(Reply::Enrolled { from, .. })), Some(register)) => {
                 register.enter(*from, &rows);
@@ -134,6 +158,8 @@ impl Stage {
     /// A disk is being destroyed, which may have been the last with a frail enrolment.
     pub fn doubt_register(&mut self) {
         self.register.take_if(|register| register.is_frail);
+        // An enrolment without an answer is frail too.
+        self.may_have_lost_enrolment |= self.register.is_none();
     }
 
     /// Each confirmed revocation holds, unless `status` has said that enrolments may be undone.
