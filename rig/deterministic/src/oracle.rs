@@ -301,11 +301,13 @@ impl Oracle {
         let twice = self.of_window(shown.id, shown.window()).filter(|it| it.copies.doubled).count() as u64;
         let enrolled = u64::from(feeders[usize::from(shown.id)]);
         let is_short = |eighths: u64| eighths * 10 < 8 * enrolled * 9;
-        let eighths =
-            || self.of_window(shown.id, shown.window()).map(|it| u64::from(it.row.interval.eighths()));
         let doubled = self.of_window(shown.id, shown.window()).filter(|it| it.copies.doubled);
-        let most = doubled.map(|it| u64::from(it.row.interval.eighths())).sum::<u64>().min(8 * shown.devices);
-        let least = (shown.revision * eighths().min().unwrap_or(8)).min(most);
+        let mut eighths = Vec::from_iter(doubled.map(|it| u64::from(it.row.interval.eighths())));
+        eighths.sort_unstable();
+        // An early revision may count any of those readings.
+        let counted = shown.revision as usize;
+        let [least, most] = [eighths.iter().take(counted).sum(), eighths.iter().rev().take(counted).sum()]
+            .map(|sum: u64| sum.min(8 * shown.devices));
         let truthful = shown.revision <= twice
             && shown.enrolled == enrolled
             && shown.coverage <= shown.devices as f64 / enrolled as f64
