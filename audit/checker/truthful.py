@@ -73,7 +73,9 @@ def marked_partial(case: Case) -> Iterator[str]:
         of_counted = 4 * max(0, uncounted - (facts.devices - p.devices))
         if not facts.exact and facts.most.readings > p.devices:
             of_counted = 7 * p.devices
-        uncovered = 0 if uncounted else facts.uncovered, facts.uncovered + of_counted
+        # Each counted reading covers an eighth at least.
+        at_most = min(facts.uncovered + of_counted, max(0, 8 * p.devices - p.readings))
+        uncovered = 0 if uncounted else facts.uncovered, at_most
         if all(p.partial != ((8 * p.devices - it) * 10 < 8 * p.enrolled * 9 or not p.enrolled) for it in uncovered):
             yield f"{name(p)}: partial is {p.partial} with {p.devices} of {p.enrolled} devices"
 

@@ -408,7 +408,9 @@ fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64) -> Option<Strin
             Some(stored) => 4 * left_out.saturating_sub(stored - devices),
             None => 7 * devices * u64::from(truth.sampled.unsigned_abs() > devices),
         };
-        let uncovered = [if left_out == 0 { truth.uncovered } else { 0 }, truth.uncovered + of_counted];
+        // Each counted reading covers an eighth at least.
+        let at_most = (truth.uncovered + of_counted).min(8 * devices - readings);
+        let uncovered = [if left_out == 0 { truth.uncovered } else { 0 }, at_most];
         let may_be = uncovered.map(|it| is_partial((8 * devices).saturating_sub(it), 8 * enrolled));
         (!may_be.contains(&row.partial))
             .then(|| format!("has partial = {} with {devices} of {enrolled} devices", row.partial))
