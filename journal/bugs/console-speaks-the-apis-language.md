@@ -6,7 +6,7 @@ Found by an outside test of 0.6.0.
 
 **Cause:** the form left ranges to the API, and passed its words on.
 
-**Fix:** the form checks its fields' signs and sizes, and the dialog names the tick box. Buttons name their order, and a span that ends now stays at the present. The readout has two lines.
+**Fix:** the form checks its fields' signs and sizes, and the dialog names the tick box. Buttons name their order, and choosing 1 min after a longer span that ended now goes live again. At first every such span moved to the present, whose last second is unfinished, so the readout was empty. The readout has two lines.
 
 **Left:** a schedule's row has no value or author, and the time before the cluster's first start is hatched as partial.
 

@@ -36,9 +36,9 @@ export class Past {
     byId("later").onclick = () => upTo(shown().end + shown().span / 2, shown().span);
     byId("live").onclick = () => this.goLive();
     this.#span.onchange = () => {
-      const [span, isLatest] = [Number(this.#span.value), this.#isLatest];
-      if (isLatest && span === LIVE_MS) this.goLive();
-      else upTo(isLatest ? live.end : shown().end, span);
+      const [span, end] = [Number(this.#span.value), Math.min(shown().end, live.end)];
+      if (this.#isLatest && span === LIVE_MS) this.goLive();
+      else this.show(end - span, end, this.#isLatest);
     };
     this.#until.onchange = () => {
       // A year that is still being typed is no time to fetch.
@@ -62,10 +62,10 @@ export class Past {
   }
 
   /** At the finest step that fits, and that retention has left. @param {number} from @param {number} to */
-  async show(from, to) {
+  async show(from, to, isLatest = to >= this.#live.end) {
     const [asked, span] = [++this.#asked, Math.max(Math.round(to - from), SHORTEST_MS)];
     [this.timeline, this.note] = [new Timeline(span, span, to), "loading…"];
-    this.#isLatest = to >= this.#live.end;
+    this.#isLatest = isLatest;
     this.#showControls(span, date(to).replace(" ", "T"));
     try {
       for (const [name, ms] of STEPS.filter(([, ms]) => span / ms <= MOST_POINTS)) {
