@@ -230,6 +230,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The outside check of the speed work](checks-of-the-speed-work.md), [a rehearsal of the final check](rehearsal-of-the-final-check.md), and [the final check of 0.6](final-check-of-0.6.md)
 - [A gate that survives stalls](a-gate-that-survives-stalls.md): which cases CI plays
 - [Three outside tests of 0.6.0](outside-tests-of-0.6.md)
+- [Outside tests of the fixes after 0.6.0](tests-of-the-fixes-of-0.6.1.md)
 
 ## Bugs
 

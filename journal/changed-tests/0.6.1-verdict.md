@@ -112,3 +112,8 @@ No fix that was read is fitted to a script. Two come near it. The agent refuses 
 And an enrolment's cell of two lines is judged by whether a space follows its comma, whose cost [the journal](../bugs/two-line-address-refused.md) states.
 
 A search of the added lines and the commit messages found no path or name from the machines that the work was done on.
+
+## What was done about it
+
+All rows marked "Kinder" were made strict as the remedies say, and pass. Two gating cases keep their longer waits, and have timed twins with the old ones. No reader has checked those edits.
+The four cases that rest on real time are now timed, and `roll-restarts-both-controllers` polls. The three spans of 8 s, the weak new tests and the weaker promises are unchanged.
