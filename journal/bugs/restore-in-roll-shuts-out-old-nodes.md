@@ -6,7 +6,7 @@
 
 **Cause:** the format of a restore depended on the coordinators alone.
 
-**Fix:** a backup of format 5 is restored once a gateway or aggregator is heard, and keeps its format if any that is heard runs 0.5.1.
+**Fix:** a backup of format 5 is restored once a gateway or aggregator is heard, and keeps its format if any that is heard runs 0.5.1, [unless a gateway may have a later roster](restore-in-roll-drops-saved-roster.md).
 
 **Left:** an old node that starts after a new one is still shut out until it is upgraded. The aggregators are upgraded before the gateways, so `status` then says so.
 

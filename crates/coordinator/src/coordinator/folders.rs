@@ -32,6 +32,8 @@ struct Claim {
     /// None from a release before 0.6.
     folder: Option<FolderSeen>,
     has_map: bool,
+    /// The highest version of the map that the node has had, in any boot.
+    map_version: u64,
     /// When the boot was first and last heard.
     first: Mono,
     last: Mono,
@@ -53,6 +55,7 @@ impl Claims {
             boot: beat.boot,
             folder: None,
             has_map: false,
+            map_version: 0,
             first: now,
             last: now,
             history: None,
@@ -67,11 +70,25 @@ impl Claims {
             (claim.folder, self.next_round) = (stated, now);
         }
         (claim.has_map, claim.last) = (claim.has_map || beat.map_version > 0, now);
+        claim.map_version = beat.map_version.max(beat.saved_version);
     }
 
-    /// Whether any node states no folder. None if none has been heard.
-    pub fn has_older_release(&self) -> Option<bool> {
-        self.running.values().map(|claim| claim.folder.is_none()).max()
+    /// Whether a restore of the `backup` can leave the roster unrecovered, and has to for the sake of a node of the older
+    /// release. None while only a few gateways of that release have been heard.
+    pub fn need_older_format(&self, backup: &Cluster) -> Option<bool> {
+        let heard = |role| self.running.iter().filter(move |(node, _)| node.role == role).map(|it| it.1);
+        let is_old = |claim: &Claim| claim.folder.is_none();
+        // Such a gateway may have saved a later roster, and serves nothing unless that is recovered.
+        if heard(Role::Gateway).any(|it| !is_old(it) && it.map_version > backup.map.version) {
+            return Some(false);
+        }
+        // Aggregators are upgraded first, so beside an old one the unheard gateways are old too.
+        let can_spare_unheard = heard(Role::Aggregator).any(is_old)
+            || heard(Role::Gateway).count() + 1 >= backup.map.with_role(Role::Gateway).count();
+        if can_spare_unheard && self.running.values().any(is_old) {
+            return Some(true);
+        }
+        self.running.values().any(|it| !is_old(it)).then_some(false)
     }
 
     pub fn on_report(&mut self, node: NodeId, report: &Report) {

@@ -19,10 +19,11 @@ impl<B: Background> Coordinator<B> {
         self.peers.least_format(now).filter(|_| self.hears_majority(now)).unwrap_or(Format::SHARED)
     }
 
-    /// The format of a restore. A backup from the middle of an upgrade keeps its format if a node of the older release
-    /// runs, since the newer would shut that node out. None until any node that stores data is heard.
+    /// The format of a restore. A backup from the middle of an upgrade may keep its format, since the newer would shut
+    /// out the nodes of the older release. None until enough nodes that store data are heard.
     pub(super) fn format_of_restore(&self, now: Mono) -> Option<Format> {
-        let keeps_format = self.state.format == Format::SHARED && self.claims.has_older_release()?;
+        let keeps_format = self.state.format == Format::SHARED
+            && self.claims.need_older_format(self.state.cluster.as_ref()?)?;
         Some(if keeps_format { Format::SHARED } else { self.first_format(now) })
     }
 
