@@ -19,6 +19,9 @@ pub const LACKS_AGGREGATOR: &str = "is not yet with two aggregators";
 // Each of these follows a number.
 pub const LACK_COPY: &str = "feeders lack their second copy";
 pub const LACK_RELAY: &str = "feeders have only one relay";
+/// It follows "without COORDINATOR, ", and holds up only that coordinator's restart.
+pub const STRANDS_NEW_GATEWAYS: &str = "gateways of release 0.6 would take no new roster; to go back to 0.5, first \
+     upgrade the other coordinators again, and then begin with the gateways";
 
 pub fn too_few(role: Role) -> String {
     format!("there are too few {}s", role.name())

@@ -62,6 +62,8 @@ fn obstacles(
     let mut reasons = cannot_spare.to_vec();
     // The script itself guards the last nodes of a role.
     reasons.retain(|it| !(is_roll && is_lasting(it, cannot_spare)));
+    let is_of_next = |reason: &str| next.is_some_and(|next| reason.starts_with(&format!("without {next},")));
+    reasons.retain(|it| !(is_roll && it.ends_with(STRANDS_NEW_GATEWAYS)) || is_of_next(it));
     if let Some(next) = next {
         let says = |what| cannot_spare.contains(&format!("{next} {what}"));
         let any_says = |what| cannot_spare.iter().any(|reason| reason.ends_with(what));
@@ -127,6 +129,14 @@ mod tests {
             assert!(!may_restart(next, &[&reason], &[before]));
             assert!(!may_restart(next, &[&reason, &format!("{before} {IS_CATCHING_UP}")], &[]));
             assert!(!may_restart("coordinator:0", &[&reason], &[]));
+        }
+    }
+
+    #[test]
+    fn the_last_new_coordinator_holds_up_only_its_own_restart() {
+        let reason = format!("without coordinator:0, {STRANDS_NEW_GATEWAYS}");
+        for next in ["coordinator:0", "any", "coordinator:1", "gateway:0", "none"] {
+            assert_eq!(may_restart(next, &[&reason], &[]), !["coordinator:0", "any"].contains(&next));
         }
     }
 

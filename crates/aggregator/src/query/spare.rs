@@ -72,10 +72,7 @@ impl View {
                 Role::Coordinator | Role::Controller if !rest.keeps_leases() => {
                     "no controller would get a lease"
                 }
-                Role::Coordinator if self.is_last_to_serve_new_gateways(node) => {
-                    "gateways of release 0.6 would take no new roster; to go back to 0.5, first upgrade the other \
-                     coordinators again, and then begin with the gateways"
-                }
+                Role::Coordinator if self.is_last_to_serve_new_gateways(node) => STRANDS_NEW_GATEWAYS,
                 Role::Relay | Role::Controller if !rest.keeps_relays(&pairs) => {
                     "some feeders would have no relay that a controller and their devices reach"
                 }
