@@ -324,7 +324,13 @@ impl View {
 
     pub fn status(&self, copies: &Copies, api: String, regions: Vec<Region>) -> Status {
         let roster_lost_until = copies.catalogue().and_then(|it| it.roster_lost_until());
-        let is_rebuilt = copies.catalogue().is_some_and(|it| it.is_just_rebuilt());
+        // A restore's doubt lasts to the end of its undone time. One that ends before all of those is the rebuild's.
+        let is_of_rebuild = copies.catalogue().zip(roster_lost_until).is_some_and(|(catalogue, until)| {
+            let mut restores = catalogue.undone().iter().filter(|it| it.start >= catalogue.founded.window());
+            catalogue.inherited.is_some() && restores.all(|it| until < it.end)
+        });
+        let is_restore_unsure = self.map.settings.restored_to.is_some()
+            && copies.catalogue().is_some_and(|it| it.may_have_lost_roster());
         Status {
             cannot_spare: self.cannot_spare(copies, &regions),
             api,
@@ -344,11 +350,11 @@ impl View {
                 let advice = self.leader().and_then(|it| advice.get(&it)).or(advice.values().next());
                 advice.cloned().flatten().unwrap_or_else(|| "the gateways are handing it back".to_owned())
             }),
-            roster_lost: roster_lost_until.is_some() && !is_rebuilt,
-            roster_unsure: roster_lost_until.is_some() && is_rebuilt
-                || self.map.settings.restored_to.is_some()
-                    && copies.catalogue().is_some_and(|it| it.may_have_lost_roster()),
-            roster_doubted_until: roster_lost_until.filter(|it| *it != Window::NEVER).map(Window::start_ms),
+            roster_lost: roster_lost_until.is_some() && !is_of_rebuild,
+            roster_unsure: is_of_rebuild || is_restore_unsure,
+            roster_doubted_until: roster_lost_until
+                .filter(|it| *it != Window::NEVER && !(is_of_rebuild && is_restore_unsure))
+                .map(Window::start_ms),
             foreign_rosters: Vec::from_iter(
                 self.map
                     .nodes
