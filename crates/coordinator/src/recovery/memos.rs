@@ -13,6 +13,7 @@ use nordlicht_core::catalogue::{
     Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Tenure, Undone,
 };
 use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::roster::LEAD_WINDOWS;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, NodeId, Role};
@@ -271,7 +272,9 @@ impl Memos {
         }
         let miscount = Miscount::of_every_feeder(undone.clone(), map.settings.regions.len());
         let doubt = catalogue.lacking_undone(Undone { times: Vec::new(), miscounts: vec![miscount] })?;
-        let is_short = memo.last.roster_changes > roster.changes_before(undone.end);
+        // No enrolment that was ordered after the restore takes effect any sooner.
+        let repeats_from = undone.end.plus(LEAD_WINDOWS);
+        let is_short = memo.last.roster_changes > roster.changes_before(repeats_from);
         self.roster_agrees_with = (!is_short).then_some(version);
         is_short.then_some(Change::Undone(doubt))
     }
