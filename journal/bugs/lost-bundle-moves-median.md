@@ -6,6 +6,6 @@
 
 **Cause:** only a meter's first reading enters the median, but every device was counted as being in it. The two stuck meters also had the weight of 22 in their region.
 
-**Fix:** a window that lacks some first readings counts just the meters that are in its median, as one with carried readings does.
+**Fix:** `median_partial` takes any reading that a faster meter has lost to be its first. The first fix also changed the feeder's weight, which [moved final medians](upgrade-moves-lossy-medians.md).
 
 **Tests:** the case of this name, and `a_meter_whose_first_reading_is_missing_is_not_counted_as_in_the_median`.

@@ -90,6 +90,7 @@ pub struct Aggregate {
     #[serde(with = "only_in_text", default)]
     pub late: bool,
     /// Under 90% of the enrolled devices are in `median_hz`, which leaves out carried readings and those without a frequency.
+    /// Any reading that a faster meter has lost is taken to be its first, which alone enters the median.
     #[serde(with = "only_in_text", default)]
     pub median_partial: bool,
     /// The exact sum of each reading's watts times the 25 ms steps that it covers.

@@ -24,8 +24,7 @@ pub struct Spread {
     /// It is from the history of release 0.3, whose final medians must not change. So it is merged as it was then:
     /// an outer group lies wholly at its exact median. No message carries such a one.
     pub is_old: bool,
-    /// Readings have been left out: carried ones, whose frequency is old, those that have none, or those of a
-    /// device whose first reading of the window is missing.
+    /// Readings have been left out: carried ones, whose frequency is old, or those that have none.
     pub omits_carried: bool,
 }
 

@@ -78,7 +78,7 @@ pub struct Breakdown {
     /// The eighths of a window covered by readings that say following, fault and overruling.
     pub mode_eighths: [u32; 3],
     /// Its counts add up to the readings, and in a whole window are in proportion to the devices. If any reading is
-    /// carried or any first slot is missing, they are of the devices with a new one in that slot instead, since nothing else says how many those are.
+    /// carried, they are of the devices with a new one instead, since nothing else says how many those are.
     pub spread: Spread,
 }
 
@@ -134,8 +134,13 @@ impl Totals {
         Spread::merged(parts.map(Self::meters)).median_mhz()
     }
 
+    /// The fewest that can be in it. Only a device's first reading is, and each eighth that is lacking may be one.
     pub fn devices_in_median(&self) -> u64 {
-        if self.breakdown.spread.omits_carried { self.meters().readings() } else { self.devices.into() }
+        let devices = u64::from(self.devices);
+        match self.breakdown.spread.omits_carried {
+            true => self.meters().readings(),
+            false => devices.saturating_sub(8 * devices - self.covered_eighths()),
+        }
     }
 
     /// Its spread with each device counted once, however often it has reported. An old one counts every reading.
@@ -194,8 +199,7 @@ impl Planes {
 
     pub fn totals(&self, devices: u32) -> Totals {
         let (mut totals, all) = (Totals { devices, ..self.sums }, self.sums.breakdown.spread);
-        let omits_some = all.omits_carried || (1..devices.into()).contains(&self.first_slot.readings());
-        totals.breakdown.spread = match (self.first_slot.readings(), omits_some) {
+        totals.breakdown.spread = match (self.first_slot.readings(), all.omits_carried) {
             (0, false) => all,
             (_, false) => self.first_slot.scaled_to(all.readings()),
             // The fewest devices that can have filled the seven other slots.
@@ -287,11 +291,14 @@ mod tests {
     #[test]
     fn a_meter_whose_first_reading_is_missing_is_not_counted_as_in_the_median() {
         let mut planes = Planes::default();
-        planes.add(0, Counter::default().totals(&[45_000; 2]));
-        (1..8).for_each(|slot| planes.add(slot, Counter::default().totals(&[50_000; 20])));
+        let at = |interval, mhz| Counter::one(interval, &Values::new(0, mhz, nordlicht_wire::State(0)));
+        (0..2).for_each(|_| planes.add(0, at(Interval::Ms200, 45_000)));
+        (0..20 * 7).for_each(|reading| planes.add(1 + reading % 7, at(Interval::Ms25, 50_000)));
         let short = planes.totals(22);
         assert!(short.has_breakdown() && short.devices_in_median() == 2);
-        assert_eq!(Totals::median_mhz([short, feeder(3, 0)].iter()), Some(50_000));
+        // The feeder keeps the weight that it has in the final medians of release 0.6.0.
+        let beside = |sound| Totals::median_mhz([short, feeder(sound, 0)].iter());
+        assert_eq!([beside(21), beside(23)], [Some(45_000), Some(50_000)]);
     }
 
     #[test]
