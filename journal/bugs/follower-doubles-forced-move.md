@@ -6,6 +6,8 @@
 
 **Cause, by reading:** only `export readings` and the pages leave out a reading that is beyond its seat's end. `rows_of` in `export/src/follow/readings/devices.rs` knows only when a seat began.
 
+**Since then:** once that time has settled, `gaps.csv` [names it](forced-move-blocks-hour.md) with the cause `forced`. The rows still come twice.
+
 **Not yet tried:** the rule of `readings/twins.rs`, or a caveat on each row beyond its seat's end. A row that left before the follower knew of the move needs a named gap.
 
 **Test:** the case.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Response;
-use nordlicht_api::reply::{BlockPage, LogPage, Stock, UndoneFeeders};
+use nordlicht_api::reply::{BlockPage, LogPage, Overstay, Stock, UndoneFeeders};
 use nordlicht_core::catalogue::{Miscount, SPAN_WINDOWS};
 use nordlicht_core::message::query::{QueryMessage, Tail};
 use nordlicht_core::{Message, Role};
@@ -47,6 +47,11 @@ async fn stock(Viewer { view, .. }: Viewer) -> Result<Json<Stock>, Failure> {
             regions: it.regions.iter().copied().filter(|_| !is_unknown).collect(),
         }
     });
+    let overstays = catalogue.recalled.miscounts.iter().filter(|it| it.is_overstay()).map(|it| Overstay {
+        from: it.windows.start.start_ms(),
+        until: it.windows.end.start_ms(),
+        feeders: it.feeders.iter().copied().collect(),
+    });
     let time_unsure = view.map.settings.time_unsure.iter();
     Ok(Json(Stock {
         founded_us: catalogue.founded.0,
@@ -63,6 +68,7 @@ async fn stock(Viewer { view, .. }: Viewer) -> Result<Json<Stock>, Failure> {
         losses: view.copies.losses(),
         time_unsure: time_unsure.map(|it| [it.start.start_ms(), it.end.start_ms()]).collect(),
         undone_feeders: undone_feeders.filter(|it| !it.feeders.is_empty()).collect(),
+        overstays: overstays.filter(|it| !it.feeders.is_empty()).collect(),
     }))
 }
 

@@ -39,6 +39,17 @@ pub struct Stock {
     pub time_unsure: Vec<[u64; 2]>,
     #[serde(default)]
     pub undone_feeders: Vec<UndoneFeeders>,
+    #[serde(default)]
+    pub overstays: Vec<Overstay>,
+}
+
+/// Between two times, these feeders may count readings on seats that a forced enrolment had ended. Their windows are
+/// `stale` for good, with the cause `roster`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overstay {
+    pub from: u64,
+    pub until: u64,
+    pub feeders: Vec<u16>,
 }
 
 /// Feeders that the roster lacks, because a restore has undone their enrolment.
@@ -64,6 +75,12 @@ impl Stock {
             loss.ranges.iter().any(|[from, until]| overlap(&(*from..*until), &ms_of(windows)))
                 && loss.feeders.iter().any(|feeder| is_meant(*feeder))
         })
+    }
+
+    /// Whether any feeder that `is_meant` has an [`Overstay`] in `windows`.
+    pub fn has_overstay(&self, is_meant: impl Fn(FeederId) -> bool, windows: &Range<Window>) -> bool {
+        let mut all = self.overstays.iter().filter(|it| overlap(&(it.from..it.until), &ms_of(windows)));
+        all.any(|it| it.feeders.iter().any(|feeder| is_meant(*feeder)))
     }
 
     /// Those of the feeder's `read_from` that can answer. The placement names its pair even while one of the two is

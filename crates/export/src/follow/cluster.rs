@@ -105,6 +105,10 @@ impl Look {
         self.stock.has_lost(|feeder| self.region_of(feeder) == Some(region), windows)
     }
 
+    pub fn region_has_overstay(&self, region: RegionId, windows: &Range<Window>) -> bool {
+        self.stock.has_overstay(|feeder| self.region_of(feeder) == Some(region), windows)
+    }
+
     /// A follower has forgotten what it delivered before `closed`, so it could not tell a new reading of that time.
     pub fn require_time_after(&self, closed: Span) -> Result<()> {
         ensure!(

@@ -22,7 +22,8 @@ pub enum Cause {
     Roster,
     /// Devices may still deliver readings.
     NotFinal,
-    /// A loss nearby in its region keeps the feeder's windows from ever being counted, or from becoming final.
+    /// A loss nearby in its region, or a forced enrolment, keeps the feeder's windows from ever being counted, or from
+    /// becoming final.
     Unchecked,
 }
 

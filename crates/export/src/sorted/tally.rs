@@ -79,8 +79,9 @@ impl<'a> Tally<'a> {
             for (start, (found, minute)) in starts.zip(self.found[place].iter().zip(minutes[place])) {
                 let windows = Window(start)..Window(start + MINUTE);
                 let overlaps = |from, to| from < windows.end.start_ms() && windows.start.start_ms() < to;
-                let is_stuck =
-                    is_near_loss && windows.end.plus(CLOSED_WITHIN).start_ms() < published.stock.time;
+                let is_old = windows.end.plus(CLOSED_WITHIN).start_ms() < published.stock.time;
+                let is_stuck = is_near_loss && is_old;
+                let is_overstayed = is_old && published.stock.has_overstay(|it| it == feeder, &windows);
                 // What only waits for a count or for finality would wait for good.
                 let awaited = |cause| if is_stuck { Cause::Unchecked } else { cause };
                 let gap =
@@ -92,6 +93,7 @@ impl<'a> Tally<'a> {
                 });
                 let of_minute = minute.and_then(|it| match it.stale_cause {
                     None | Some(StaleCause::NotCounted) => Cause::of(it).map(awaited),
+                    Some(StaleCause::Roster) if is_overstayed => Some(Cause::Unchecked),
                     Some(_) => Cause::of(it),
                 });
                 let (counted, watt_eighths) = minute.map_or((0, 0), |it| (it.revision, it.watt_eighths));
@@ -125,7 +127,7 @@ impl<'a> Tally<'a> {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_api::reply::{Loss, Step};
+    use nordlicht_api::reply::{Loss, Overstay, Step};
 
     use super::*;
     use crate::testing::kept;
@@ -180,6 +182,23 @@ mod tests {
         assert_eq!(flaws(&[], beside(3_600_000)), [(1, 3, Cause::Unchecked, 0)]);
         assert_eq!(flaws(&[300], beside(3_600_000))[0], (1, 2, Cause::OutOfReach, 1));
         assert_eq!(flaws(&[], beside(600_000)), [(1, 2, Cause::OutOfReach, 0), (2, 3, Cause::NotFinal, 0)]);
+    }
+
+    #[test]
+    fn an_old_minute_of_a_forced_move_is_not_waited_for_unless_readings_are_lacking() {
+        let moved = |time, feeder| {
+            move |it: &mut Published| {
+                let overstay = Overstay { from: 70_000, until: 90_000, feeders: vec![feeder] };
+                (it.stock.time, it.stock.overstays) = (time, vec![overstay]);
+                (it.minutes[1].is_final, it.minutes[1].stale) = (false, true);
+                it.minutes[1].stale_cause = Some(StaleCause::Roster);
+            }
+        };
+        assert_eq!(flaws(&[], moved(3_600_000, 3)), [(1, 2, Cause::Unchecked, 0)]);
+        assert_eq!(flaws(&[300], moved(3_600_000, 3)), [(1, 2, Cause::OutOfReach, 1)]);
+        for passing in [moved(600_000, 3), moved(3_600_000, 2)] {
+            assert_eq!(flaws(&[], passing), [(1, 2, Cause::OutOfReach, 0)]);
+        }
     }
 
     #[test]

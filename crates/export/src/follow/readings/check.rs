@@ -109,6 +109,11 @@ fn windows_of(spans: &Range<Span>) -> Range<Window> {
     spans.start.windows().start..spans.end.windows().start
 }
 
+fn minute_of(span: Span) -> Range<Window> {
+    let start = Span(span.0 - span.0 % SPANS_IN_A_MINUTE).windows().start;
+    start..start.plus(MINUTE)
+}
+
 fn published(
     cluster: &Cluster,
     look: &Look,
@@ -133,6 +138,12 @@ fn published(
         }
     }
     add_minutes(cluster, look, &mut all)?;
+    for (&(span, feeder), expected) in &mut all {
+        // The evidence may be that of the whole minute.
+        if look.stock.has_overstay(|it| it == feeder, &minute_of(span)) {
+            expected.add_overstay();
+        }
+    }
     Ok(all)
 }
 
@@ -151,8 +162,8 @@ fn add_minutes(cluster: &Cluster, look: &Look, all: &mut BTreeMap<Key, Expected>
         }
     }
     for ((span, feeder), expected) in &mut uncounted {
-        let start = Span(span.0 - span.0 % SPANS_IN_A_MINUTE).windows().start;
-        let (windows, region) = (start..start.plus(MINUTE), look.region_of(*feeder));
+        let (windows, region) = (minute_of(*span), look.region_of(*feeder));
+        let start = windows.start;
         let has_region_lost = region.is_some_and(|region| look.region_has_lost(region, &windows));
         // The minute counts readings that are gone.
         if look.stock.has_lost(|it| it == *feeder, &windows) || start.start_ms() < look.stock.deleted_until {
@@ -257,14 +268,15 @@ fn fetch(
 fn judge(expected: &Expected, blocks: Vec<Block>, holders: Holders) -> (Vec<Block>, Verdict) {
     let Holders { is_settled, has_lost, were_all_read, have_two_copies, fell_short } = holders;
     let evidence = expected.evidence();
-    let is_all_that_is_left =
-        has_lost || were_all_read && matches!(evidence, Evidence::Uncounted | Evidence::Undone);
+    let is_all_that_is_left = has_lost
+        || were_all_read && matches!(evidence, Evidence::Uncounted | Evidence::Forced | Evidence::Undone);
     let takes_all = is_settled && (is_all_that_is_left || have_two_copies || evidence == Evidence::Final);
     let blocks = if takes_all { blocks } else { expected.counted(blocks) };
     let verdict = match evidence {
         _ if !is_settled => Verdict::Open,
         _ if has_lost => Verdict::Gap(Cause::Lost),
         Evidence::Undone if were_all_read => Verdict::Gap(Cause::Undone),
+        Evidence::Forced if were_all_read && expected.is_covered_by(&blocks) => Verdict::Gap(Cause::Forced),
         Evidence::Uncounted if !were_all_read || fell_short || !expected.is_covered_by(&blocks) => {
             Verdict::Open
         }

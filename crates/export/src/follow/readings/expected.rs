@@ -19,6 +19,8 @@ pub enum Evidence {
     Whole,
     /// There will never be a window of 200 ms, so only its minute can count it.
     Uncounted,
+    /// A forced enrolment has left the window stale for good.
+    Forced,
     /// A restore has undone that time. The doubt may never end.
     Undone,
     Stale(Option<StaleCause>),
@@ -84,6 +86,12 @@ impl Expected {
             // A minute that was off leaves nothing to count.
             *own = if self.minute.is_some() { Evidence::Uncounted } else { evidence };
         }
+    }
+
+    /// The doubt of the roster comes from a forced enrolment, and will not end.
+    pub fn add_overstay(&mut self) {
+        let doubted = self.windows.iter_mut().filter(|it| it.1 == Evidence::Stale(Some(StaleCause::Roster)));
+        doubted.for_each(|(_, evidence)| *evidence = Evidence::Forced);
     }
 
     pub fn readings(&self) -> u64 {

@@ -135,17 +135,18 @@ impl Reading<'_> {
     fn of_region(&self, (id, ids): (RegionId, &[u16]), region: &mut Region, news: &mut News) -> Result<()> {
         let Self { cluster: Cluster { client, scope, .. }, look, first, wants_finals } = *self;
         let has_lost = |windows: &Range<Window>| look.region_has_lost(id, windows);
+        let has_overstay = |windows: &Range<Window>| look.region_has_overstay(id, windows);
         for range in region.unread((MOST_ROWS / look.members.len()) as u64) {
             let named = if ids.len() > MOST_IDS { &[][..] } else { ids };
             let pages = client.window_pages(*scope, named, range.clone(), Step::Window);
             for page in pages {
-                region.on_page((id, ids), page?, (first, look.settled()), has_lost, news);
+                region.on_page((id, ids), page?, (first, look.settled()), (has_lost, has_overstay), news);
             }
             region.on_read(range);
         }
         for range in region.awaiting_final(look.settled()).into_iter().filter(|_| wants_finals) {
             for page in client.window_pages(Scope::Regions, &[id], range, Step::Minute) {
-                region.on_minutes(&page?, has_lost);
+                region.on_minutes(&page?, |windows| has_lost(windows) || has_overstay(windows));
             }
         }
         Ok(())

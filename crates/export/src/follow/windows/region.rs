@@ -158,7 +158,7 @@ impl Region {
         (region, ids): (RegionId, &[u16]),
         mut page: WindowPage,
         (first, settled): (Window, Span),
-        has_lost: impl Fn(&Range<Window>) -> bool,
+        (has_lost, has_overstay): (impl Fn(&Range<Window>) -> bool, impl Fn(&Range<Window>) -> bool),
         news: &mut News,
     ) {
         page.windows.retain(|window| ids.binary_search(&window.id).is_ok());
@@ -177,13 +177,16 @@ impl Region {
                     news.rows.push(table::Window { aggregate: *row, region });
                 }
             }
+            let lasting = |row: &Aggregate| match row.stale_cause? {
+                StaleCause::Lost => Some(Cause::Lost),
+                StaleCause::Roster if has_overstay(&span.windows()) => Some(Cause::Forced),
+                _ => None,
+            };
             // A loss keeps all windows of its region and time from becoming final.
-            let is_lost = |row: &&Aggregate| row.stale_cause == Some(StaleCause::Lost);
-            let is_done = rows.iter().all(|row| row.is_final)
-                || has_lost(&span.windows()) && rows.iter().all(|row| !row.stale || is_lost(&row));
+            let is_done = rows.iter().all(|row| row.is_final || lasting(row) == Some(Cause::Forced))
+                || has_lost(&span.windows()) && rows.iter().all(|row| !row.stale || lasting(row).is_some());
             if is_done && span < settled {
-                let lost = rows.iter().filter(is_lost).map(|row| row.id);
-                self.finish(window, lost.map(|id| (Cause::Lost, id)), news);
+                self.finish(window, rows.iter().filter_map(|row| Some((lasting(row)?, row.id))), news);
             }
         }
         for gap in page.gaps.iter().filter(|gap| gap.region == region) {
@@ -231,8 +234,8 @@ impl Region {
     }
 
     /// Takes the region's minutes of a time that awaits being final, of which no stream tells. Those that have changed are
-    /// read again.
-    pub fn on_minutes(&mut self, page: &WindowPage, has_lost: impl Fn(&Range<Window>) -> bool) {
+    /// read again, and so are those that will never be final.
+    pub fn on_minutes(&mut self, page: &WindowPage, is_never_final: impl Fn(&Range<Window>) -> bool) {
         let first_open = self.open.first_key_value().map_or(Window::NEVER, |(span, _)| span.windows().start);
         self.minutes = self.minutes.split_off(&first_open.minus(Step::Minute.windows()));
         let minutes = Vec::from_iter(page.windows.iter().map(|it| {
@@ -246,7 +249,7 @@ impl Region {
         let gaps = page.gaps.iter().map(|it| (it.from, it.to, it.cause != GapCause::Unknown));
         for (from, to, has_news) in minutes.into_iter().chain(gaps) {
             let windows = Window::of_ms(from)..Window::of_ms(to);
-            if has_news || has_lost(&windows) {
+            if has_news || is_never_final(&windows) {
                 self.doubt(windows);
             }
         }

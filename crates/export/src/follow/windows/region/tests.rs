@@ -19,6 +19,10 @@ fn page(all: &[Aggregate], range: &Range<Window>) -> WindowPage {
     WindowPage { windows, ..WindowPage::default() }
 }
 
+fn never(_: &Range<Window>) -> bool {
+    false
+}
+
 #[test]
 fn each_revision_is_delivered_at_most_once_and_the_final_one_for_sure_across_crashes() {
     for seed in 0..20 {
@@ -41,7 +45,13 @@ fn each_revision_is_delivered_at_most_once_and_the_final_one_for_sure_across_cra
                 (window.is_final, window.stale) = (true, false);
             }
             for range in region.unread(100) {
-                region.on_page((0, &IDS), page(&all, &range), (Window(7), settled), |_| false, &mut news);
+                region.on_page(
+                    (0, &IDS),
+                    page(&all, &range),
+                    (Window(7), settled),
+                    (never, never),
+                    &mut news,
+                );
                 region.on_read(range);
             }
             for range in region.awaiting_final(settled) {
@@ -79,7 +89,13 @@ fn a_time_that_is_lost_or_deleted_is_reported_and_closed_and_one_that_is_unknown
     let gap =
         |(span, cause): (u64, _)| Gap { region: 0, from: span * 10_000, to: (span + 1) * 10_000, cause };
     let page = WindowPage { windows, next: None, gaps: (1..).zip(causes).map(gap).collect() };
-    region.on_page((0, &IDS), page, (Window(0), Span(4)), |windows| windows.start < Window(50), &mut news);
+    region.on_page(
+        (0, &IDS),
+        page,
+        (Window(0), Span(4)),
+        (|windows: &Range<Window>| windows.start < Window(50), never),
+        &mut news,
+    );
 
     expected.add(Cause::Lost, 8, Window(0)..Window(50));
     IDS.into_iter().for_each(|id| expected.add(Cause::Expired, id, Window(50)..Window(100)));
@@ -96,7 +112,7 @@ fn a_journal_is_written_anew_as_it_grows_and_refused_if_it_is_damaged() {
         let revised = ids.iter().filter(|id| revision == 0 || **id > 0);
         let windows = revised.map(|id| Aggregate { revision, ..aggregate(*id, 0) }).collect();
         let (region, page) = (regions.entry(0).or_default(), WindowPage { windows, ..WindowPage::default() });
-        region.on_page((0, &ids), page, (Window(0), Span(0)), |_| false, &mut News::default());
+        region.on_page((0, &ids), page, (Window(0), Span(0)), (never, never), &mut News::default());
         cursor.journal = journal.write(&mut regions).unwrap();
     }
     assert!(cursor.journal.number > 0 && cursor.journal.bytes < 2 << 20);
@@ -142,7 +158,7 @@ fn the_end_of_a_doubt_is_delivered_without_an_event_within_the_horizon_and_beyon
             }
             let ranges = region.unread(1000);
             for range in ranges.clone() {
-                region.on_page((0, &IDS), page(all, &range), (Window(0), settled), |_| false, &mut news);
+                region.on_page((0, &IDS), page(all, &range), (Window(0), settled), (never, never), &mut news);
                 region.on_read(range);
             }
             (news.rows.len(), !ranges.is_empty())
