@@ -19,6 +19,7 @@ pub use self::flaws::{Cause, Flaw};
 use self::sorter::{RUN_RECORDS, Record, Sorter};
 use self::tally::{Published, Tally};
 use crate::caveats::{Caveat, Caveats};
+use crate::readings::twins::Twins;
 
 pub const MINUTE: u64 = 60_000 / WINDOW_MS;
 pub const HOUR: u64 = 60 * MINUTE;
@@ -128,6 +129,7 @@ impl Part<'_> {
             own.iter().filter(|(_, is_late)| !is_late).for_each(|(row, _)| tally.count(*place, row));
             let early = own.iter().take_while(|(row, _)| row.window < seated.term.from);
             early.for_each(|(row, _)| tally.note_unattributed(*place, row.window));
+            leave_out_twins(client, roster, seated, &mut own)?;
             take(seated, &own)
         })?;
         Ok(Checked { flaws: tally.flaws(&published, roster), minutes: published.minutes })
@@ -164,6 +166,24 @@ impl Part<'_> {
         }
         sources
     }
+}
+
+/// Of the `rows` beyond the end of their seat, only those stay that the device has not saved on its next one.
+fn leave_out_twins(
+    client: &Client,
+    roster: &Roster,
+    seated: &Seated,
+    rows: &mut Vec<(Row, bool)>,
+) -> Result<()> {
+    let beyond = rows.split_off(rows.partition_point(|(row, _)| row.window < seated.term.until));
+    let Some(((first, _), (last, _))) = beyond.first().zip(beyond.last()) else { return Ok(()) };
+    let mut twins = Twins::new(client, roster, first.window..last.window.plus(1));
+    for (row, is_late) in beyond {
+        if !twins.is_saved_on_right_seat(seated.device, row)? {
+            rows.push((row, is_late));
+        }
+    }
+    Ok(())
 }
 
 pub fn no_room() -> String {
