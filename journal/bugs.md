@@ -2,7 +2,7 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (42)
+## Open (43)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [backup-in-recovery-stays-stale](bugs/backup-in-recovery-stays-stale.md): It has not been shown on real processes.
@@ -12,6 +12,7 @@
 - [drift-expires-commands](bugs/drift-expires-commands.md): with no fault, sites 16 ms apart, and clocks that drift by the permitted 1,000 ppm each way, 9 of 48 steps took up to 712 ms.
 - [enrolment-in-outage-stops-acks](bugs/enrolment-in-outage-stops-acks.md): the streams between the coordinators and a feeder's second gateway stalled for a second or two.
 - [false-headroom-delays-full-order](bugs/false-headroom-delays-full-order.md): all batteries of a pushed feeder are empty, and claim 3 kW each.
+- [follower-doubles-forced-move](bugs/follower-doubles-forced-move.md): both gateways of a feeder were cut off for 20 s, and 5 devices were moved with `--force`.
 - [heatwave-fails-now-and-then](bugs/heatwave-fails-now-and-then.md): One cause of the unacked readings is fixed.
 - [killed-test-plays-on](bugs/killed-test-plays-on.md): after `prequalify` is killed, or its machine is lost, the running test plays to its end.
 - [late-devices-pass-limit](bugs/late-devices-pass-limit.md): with a steady demand, a command took a feeder up to 47% past a limit, for about a second.
@@ -64,7 +65,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (978)
+## Fixed or closed (986)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -237,6 +238,7 @@
 - [empty-windows-stale-for-good](bugs/empty-windows-stale-for-good.md): a tester of the core promises.
 - [ended-authority-blocks-roll](bugs/ended-authority-blocks-roll.md): `rotate api` says "run this command again; after a theft, do so at once".
 - [ended-drains-block-enrolment](bugs/ended-drains-block-enrolment.md): It came with the fix of revoked-token-works-after-nodes-change.
+- [energy-doubles-forced-move](bugs/energy-doubles-forced-move.md): after the same forced move, `export energy --allow-missing` paid 412.8 s for readings that cover 387.4 s.
 - [energy-skips-outage](bugs/energy-skips-outage.md): The range of `export energy` began in a blackout.
 - [enrol-refuses-address-without-spaces](bugs/enrol-refuses-address-without-spaces.md): a file was refused for an open quotation mark that it didn't have.
 - [enrolled-devices-overload-feeder](bugs/enrolled-devices-overload-feeder.md): 15 batteries that were already running were enrolled on a feeder of 10, which the frequency held at its limit.
@@ -254,6 +256,7 @@
 - [example-device-needs-one-ip-version](bugs/example-device-needs-one-ip-version.md): `examples/device.py` had no reading acked if relays and gateways had different versions of IP.
 - [exchanged-off-devices-cut-dispatch](bugs/exchanged-off-devices-cut-dispatch.md): two limited feeders exchange 10 devices that are off.
 - [export-does-not-wait-for-restart](bugs/export-does-not-wait-for-restart.md): An export that began during its aggregator's restart exited 2 at once.
+- [export-fails-beside-old-aggregators](bugs/export-fails-beside-old-aggregators.md): `export readings` failed with "no such path" while the aggregators ran 0.5.1.
 - [export-from-0-and-hangup](bugs/export-from-0-and-hangup.md): a tester of the clients.
 - [export-of-commands-does-not-wait](bugs/export-of-commands-does-not-wait.md): Pause the lease holder for 8 s, and export commands 3 s into that.
 - [export-omits-feeder-enrolled-while-it-waits](bugs/export-omits-feeder-enrolled-while-it-waits.md): `export windows --step 1min` waited for its last minute to end, and exited 0 without a feeder that was enrolled in that minute.
@@ -309,6 +312,7 @@
 - [follower-stays-with-blind-aggregator](bugs/follower-stays-with-blind-aggregator.md): One aggregator was cut from the gateways, and the other was well.
 - [forced-charge-bans-battery](bugs/forced-charge-bans-battery.md): It is older than the fix for bans-full-battery, which leaves it out.
 - [forced-enrolment-unguards-the-next](bugs/forced-enrolment-unguards-the-next.md): It remained of archived-readings-go-to-new-device.
+- [forced-move-blocks-hour](bugs/forced-move-blocks-hour.md): both gateways of a feeder were cut off for 20 s, and 5 devices were moved with `--force`.
 - [forced-move-counts-twice](bugs/forced-move-counts-twice.md): It is what was left of old-roster-acks.
 - [forced-removal-leaves-copies-in-one-site](bugs/forced-removal-leaves-copies-in-one-site.md): a running gateway was removed with `--force` while its neighbour in the site was down.
 - [forced-removal-skips-copying](bugs/forced-removal-skips-copying.md): `node remove --force`, as the refusal of a last site's drain advises, removed a running gateway before its files were copied.
@@ -593,6 +597,7 @@
 - [query-never-reports-bad-object](bugs/query-never-reports-bad-object.md): a tester of the operator's tools deleted one archived object and damaged another.
 - [quick-minority-moves-median](bugs/quick-minority-moves-median.md): A regression from the fix of carried-frequency-hides-event.
 - [quick-restart-pushes-past-limit](bugs/quick-restart-pushes-past-limit.md): relays and controllers were restarted at once.
+- [quick-restore-marks-whole-roster-lost](bugs/quick-restore-marks-whole-roster-lost.md): a device was moved, all servers crashed, and the coordinators started from a backup within the 2 s before the move took effect.
 - [quota-never-rises](bugs/quota-never-rises.md): with 120 of 100,000 enrolled devices running, a region had no control.
 - [raft-wedge](bugs/raft-wedge.md): a coordinator was catching up, and out of reach, while the others were restored to a shorter log.
 - [raised-limit-returns-at-takeover](bugs/raised-limit-returns-at-takeover.md): a feeder's loads stop, the standby restarts, and the limit is raised from 20 to 200 kW.
@@ -611,6 +616,7 @@
 - [readings-before-founding-unpaged](bugs/readings-before-founding-unpaged.md): devices ran before a new cluster did.
 - [readings-survive-overstated](bugs/readings-survive-overstated.md): `readings_survive` ignored the catalogue's doubts
 - [reboot-required-loses-current](bugs/reboot-required-loses-current.md): The agent took `Current.Import` out of a working charger's values, and after two reboots that offered nothing.
+- [reboot-wedges-upgrade](bugs/reboot-wedges-upgrade.md): each machine ran one node of each role.
 - [rebooted-device-reuses-slot](bugs/rebooted-device-reuses-slot.md): all clocks go back an hour in a total blackout, and a rebooted device then uses a slot twice.
 - [rebuild-chooses-rehearsal](bugs/rebuild-chooses-rehearsal.md): the real cluster lost its disks within minutes of a rehearsal's start.
 - [rebuild-ends-loss-early](bugs/rebuild-ends-loss-early.md): A rebuilt cluster left its last lost readings out of the loss
@@ -709,6 +715,7 @@
 - [restarted-old-cluster-serves-again](bugs/restarted-old-cluster-serves-again.md): It is no regression, but a gap in the fix of old-cluster-commands-after-restore.
 - [restarted-relay-forgets-direct-devices](bugs/restarted-relay-forgets-direct-devices.md): a relay died 64 ms after the other's process had started.
 - [restarted-rotation-locks-fleet-out](bugs/restarted-rotation-locks-fleet-out.md): Lose the operator's machine after step 1 of `rotate command`.
+- [restore-after-rebuild-calls-roster-lost](bugs/restore-after-rebuild-calls-roster-lost.md): a cluster was rebuilt and resumed, and later restored with every gateway's disk.
 - [restore-beside-cut-off-gateways-short-unmarked](bugs/restore-beside-cut-off-gateways-short-unmarked.md): after a restore beside a cut-off majority, new windows and pages lacked what the far gateways went on acking, and were not `stale`.
 - [restore-calls-saved-time-off](bugs/restore-calls-saved-time-off.md): a region got its first devices after the backup.
 - [restore-cannot-repeat-relay-change](bugs/restore-cannot-repeat-relay-change.md): After a backup, replace `relay:0` of two with `relay:2`, which takes over its public address.
@@ -725,6 +732,7 @@
 - [restore-hides-loss-of-pair-in-one-site](bugs/restore-hides-loss-of-pair-in-one-site.md): while the other site was off, two gateways of one site became a pair.
 - [restore-hides-loss](bugs/restore-hides-loss.md): the coordinators and two gateways lost their disks.
 - [restore-hides-reinstated-readings](bugs/restore-hides-reinstated-readings.md): a device was revoked and reinstated after the backup.
+- [restore-in-roll-drops-saved-roster](bugs/restore-in-roll-drops-saved-roster.md): in the upgrade from 0.5.1, one gateway of three had yet to be rolled.
 - [restore-in-roll-frees-seat](bugs/restore-in-roll-frees-seat.md): in a roll from 0.5.1, the first gateway is upgraded and then goes down.
 - [restore-in-roll-gives-seat-away](bugs/restore-in-roll-gives-seat-away.md): a backup was restored while two coordinators of three were upgraded from 0.5.1.
 - [restore-in-roll-shuts-out-old-nodes](bugs/restore-in-roll-shuts-out-old-nodes.md): only the coordinators were upgraded from 0.5.1, and a backup was restored.
@@ -1001,6 +1009,7 @@
 - [up-hangs-on-copied-folder](bugs/up-hangs-on-copied-folder.md): on a copy of its folder, `up` only repeated "waiting for an aggregator to answer".
 - [up-mishandles-edited-cluster-file](bugs/up-mishandles-edited-cluster-file.md): `up` overwrote a cluster file that had a typo, and put `readings_bytes = 50` in force unasked.
 - [upgrade-after-rebuild](bugs/upgrade-after-rebuild.md): 0.3.0 rebuilt a cluster, and the upgrade came before the first snapshot.
+- [upgrade-moves-lossy-medians](bugs/upgrade-moves-lossy-medians.md): under 0.6.0, meters that report every 25 ms lost 40% of their frames for 8 s, and that time became `final`.
 - [upgrade-names-false-loss](bugs/upgrade-names-false-loss.md): an upgrade named a loss for an earlier restore, after which two gateways had got new disks in turn.
 - [upgrade-reopens-old-node-changes](bugs/upgrade-reopens-old-node-changes.md): the founding aggregators had been replaced under 0.3, and one of the present ones stayed down at the upgrade.
 - [upgrade-still-moves-final-medians](bugs/upgrade-still-moves-final-medians.md): the frequency swung by 300 mHz, and 9 of 42 meters were stuck.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::client::{Client, Error, Scope};
 use nordlicht_api::reply::{Aggregate, BlockPage, Gap, Placements, Step};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_store::{Block, Union};
@@ -78,7 +78,12 @@ pub fn part(
 
 /// Each `read_from` has only gateways that can answer, unless the feeder has none.
 pub fn placements_in_reach(client: &Client, windows: &Range<Window>) -> Result<Placements> {
-    let (stock, mut placements) = (client.stock()?, client.placement_of(windows)?);
+    let mut placements = client.placement_of(windows)?;
+    let stock = match client.stock() {
+        // An aggregator of 0.5.1 has no stock.
+        Err(Error::Refused { status: 404, .. }) => return Ok(placements),
+        stock => stock?,
+    };
     for placement in &mut placements.feeders {
         // With nobody to ask, the owner gives an error, and not an empty answer.
         let in_reach = stock.in_reach(placement);
