@@ -1,0 +1,11 @@
+# cloud-ends-dispatch
+
+**Open. Found by** an outside test of the fixes after 0.6.0. 0.6.0 has it too.
+
+**Shows:** Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun. After 25 s they gave 0 W, under caps of 3,200 W, while the region showed 8 kW of reserve. The same dispatch is met if the cloud comes first.
+
+**Cause:** From reading. `Follower::claim` offers the headroom of the 2,000 W that it shows, and `Follower::steer` applies the order of 20% to the old 4,000 W. So it claims headroom that no order under about 50% moves.
+
+**No fix has been tried.** It shares its cause with [passed-cloud-doubles-dispatch](passed-cloud-doubles-dispatch.md). Claim no headroom that an order won't move, or steer by the baseline that is claimed.
+
+**Test:** `audit/cases/homes/cloud_ends_dispatch.py`.
