@@ -23,3 +23,5 @@ The device greets for 6 s more, so that the relays hear that its offer has ended
 | Lower the baseline, and the limit with it | Each passing dip or cloud would hold the appliance down for the rest of the order |
 | Release it, and learn the baseline anew | The same, only later. Looking again every few minutes mends that, but would release all inverters under one cloud together, on a feeder in relief |
 | **Keep the limit, and claim what the meter shows** | Delivered power and reserve are true, and the appliance can come back up to its limit. Once an order reaches below what it shows, that becomes the baseline |
+
+Solar power is left out, since a passing cloud then [held it down](bugs/passed-cloud-doubles-dispatch.md) after all.

@@ -6,7 +6,7 @@
 
 **Cause.** The baseline stood still under a limit, even one that did nothing.
 
-**Fix.** While an appliance stays far inside its setpoint, it claims what it shows: 0 W delivered, and 690 W of reserve. That goes for capped solar power too. [The options](../claims-of-the-agent.md).
+**Fix.** While an appliance stays far inside its setpoint, it claims what it shows: 0 W delivered, and 690 W of reserve. Capped solar power is [left out](passed-cloud-doubles-dispatch.md). [The options](../claims-of-the-agent.md).
 
 **Test.** The case of this name.
 

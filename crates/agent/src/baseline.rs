@@ -85,8 +85,9 @@ impl Baseline {
         let before_w = self.shown.back().map_or(f64::INFINITY, |it| it.1);
         self.shown.push_back((at, power_w));
         self.room_w = room_w;
-        // A battery follows its setpoint from either side. Other appliances may have less to give or to take.
-        let is_inside = |watts, cap_w| refresh.sample.class != Class::Battery && self.is_inside(watts, cap_w);
+        // A battery follows its setpoint from either side. A cap that went by a cloud would hide the sun's return.
+        let may_sink = !matches!(refresh.sample.class, Class::Battery | Class::Solar);
+        let is_inside = |watts, cap_w| may_sink && self.is_inside(watts, cap_w);
         let has_sunk =
             self.ended.iter().map(|it| it.1).chain(self.setpoint_w).all(|it| is_inside(before_w, it));
         let is_unbound = self.setpoint_w.is_some_and(|it| is_inside(power_w, it))

@@ -445,7 +445,7 @@ mod tests {
     }
 
     #[test]
-    fn solar_power_is_not_capped_as_it_starts_and_claims_no_more_than_it_has_under_a_cap() {
+    fn solar_power_is_not_capped_as_it_starts_and_a_cloud_does_not_lower_its_cap() {
         let (mut follower, mut second) = (Follower::new(1000, [10, 100]), 0);
         let mut shine = |powers_w: &[f64], activation| {
             let mut setpoint_w = None;
@@ -463,10 +463,10 @@ mod tests {
         };
         assert_eq!(shine(&[0.0, 0.0, 0.0, 0.0, -1000.0, -2000.0, -3000.0], -100), (None, -3000, 0));
         assert_eq!(shine(&[-4000.0; 4], -100), (Some(-3600.0), -4000, 4000));
-        assert_eq!(shine(&[-1000.0; 3], -100), (Some(-3600.0), -1000, 1000));
+        assert_eq!(shine(&[-1000.0; 3], -100), (Some(-3600.0), -4000, 4000));
         assert_eq!(shine(&[-3600.0], -100), (Some(-3600.0), -4000, 4000));
         shine(&[-1000.0; 4], -100);
-        assert_eq!(shine(&[-1000.0; 2], -800), (Some(-200.0), -1000, 1000));
+        assert_eq!(shine(&[-1000.0; 2], -800), (Some(-800.0), -4000, 4000));
     }
 
     #[test]
