@@ -6,7 +6,7 @@
 
 **Cause.** The first sample over the minimum became the baseline, and the limit then hid the rest.
 
-**Fix.** A car has no baseline while it has risen within two delays. Nor has solar power that starts. A car is also looked at anew once its charger's schedule has risen.
+**Fix.** A car has no baseline while it has risen within two delays. Nor has solar power that starts. Looking at a car anew once its charger's schedule has risen [was undone](rising-schedule-ends-relief.md).
 
 **Test.** The case of this name.
 

@@ -143,12 +143,6 @@ impl Limiter {
         self.may_hold() && !matches!(self.trial, Trial::Shows(_) | Trial::Goes(_))
     }
 
-    /// The amperes of all phases that the charger's schedule allows behind the agent's limit.
-    pub fn hidden_rate(&self) -> Option<f64> {
-        let allowance = self.allowance.as_ref().filter(|_| self.is_limited())?;
-        allowance.at(allowance.seconds().start).map(|it| it.amps * f64::from(it.phases.unwrap_or(3)))
-    }
-
     pub fn must_clear(&self, now: DeviceTime) -> bool {
         self.clear_due.is_some_and(|at| at <= now)
     }

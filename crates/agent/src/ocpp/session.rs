@@ -208,11 +208,10 @@ impl<'a> Session<'a> {
             (Ask::Values, Some(answer)) if answer["status"] == "Accepted" => self.expect_values(now),
             (Ask::Values, _) => visit.values_due = now.plus_ms(RETRY_MS),
             (Ask::Profile(step), _) => {
-                let (has_offered, hidden) = (self.limiter.bar().is_none(), self.limiter.hidden_rate());
+                let has_offered = self.limiter.bar().is_none();
                 self.limiter.on_answer(time, self.config, step, answer);
-                // Its offer ends at once, and not with its next value. Once its schedule rises, the car may want more.
-                let has_risen = hidden.zip(self.limiter.hidden_rate()).is_some_and(|(old, new)| new > old);
-                if has_risen || has_offered && self.limiter.bar().is_some() {
+                // Its offer ends at once, and not with its next value.
+                if has_offered && self.limiter.bar().is_some() {
                     self.news.push(News::Outdated);
                 }
             }

@@ -177,17 +177,17 @@ fn a_limit_that_the_owner_sets_during_an_order_holds_within_seconds() {
 }
 
 #[test]
-fn a_car_is_not_held_down_once_its_schedule_has_risen() {
+fn a_limit_stays_while_the_schedule_rises() {
     let config = config();
     let rising = vec![(0, (10.0, 3)), (START_MS + 60_000, (16.0, 3))];
     let profiles = vec![Profile::standing(1, DEFAULT, 0, rising)];
     let mut bench = Bench::new(&config, Charger { profiles, ..charger() });
     bench.activation = 100;
-    let amps = [55, 45].map(|seconds| {
-        bench.run(seconds);
-        bench.charger.amps
-    });
-    assert_eq!(amps, [9.6, 15.0]);
+    bench.run(55);
+    for _ in 0..45 {
+        assert_eq!(bench.charger.amps, 9.6);
+        bench.run(1);
+    }
 }
 
 #[test]
