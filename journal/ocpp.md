@@ -44,7 +44,7 @@ A clear waits at most 1 s for a slow answer, though OCPP wants one open call at 
 | A `ChargePointMaxProfile` | It combines with the others by the minimum, but may replace or overrule the one that guards the fuse, and limits other connectors |
 | **A `TxProfile`, in a transaction that the agent has numbered** | Such profiles end with their transaction, so none can be left from before. The last digits of the number mark it, so a restarted agent needs no record. One in a thousand of another system's numbers looks the same |
 
-It overrules every default profile, so it must stay under them. The composite schedule shows those, except for the seconds that the agent's own profile covers. The agent keeps what it knew of those, and if the seconds beyond have been lowered since, it clears its profile and looks again.
+It overrules every default profile, so it must stay under them. The composite schedule shows those, except for the seconds that the agent's own profile covers. The agent keeps what it knew of those, and if the seconds beyond have been lowered since to under its limit, it clears its profile and looks again.
 
 A seeded test draws standing profiles, phases, delays, meters, clocks, reconnects and late answers (`crates/agent/src/ocpp/session/seeded.rs`). It plays 60 seeds, and 1,500 have passed. Each of four faults that we put in failed it by seed 16: no check of the amperes, no phases, a default profile, and a clear that always counts.
 

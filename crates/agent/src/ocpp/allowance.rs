@@ -71,18 +71,30 @@ impl Allowance {
     }
 
     /// This answer shows the agent's own profile until `hidden_until_s`, so those seconds are taken from what was known.
-    /// `None` if the rest shows that somebody has lowered a limit since, which may hold in the hidden seconds too.
-    pub fn behind_own(self, hidden_until_s: i64, known: &Self) -> Option<Self> {
+    /// A limit that somebody has lowered since may hold in the hidden seconds too, so they are lowered with it.
+    /// `None` if that limit is under the agent's `own_a`, or has other phases.
+    pub fn behind_own(self, hidden_until_s: i64, own_a: f64, known: &Self) -> Option<Self> {
         let from_s = self.from_s.min(known.from_s.max(self.from_s - BLUR_S));
-        let rates = (from_s..self.seconds().end).map(|second| {
-            if second < hidden_until_s + BLUR_S {
-                return known.at(second);
-            }
+        let shown_from_s = from_s.max(hidden_until_s + BLUR_S);
+        let mut lowered_a = f64::INFINITY;
+        for second in shown_from_s..self.seconds().end {
             let shown = self.at(second)?;
-            let is_like = |it: Rate| it.amps <= shown.amps && it.phases == shown.phases;
-            (second - BLUR_S..=second + BLUR_S)
-                .any(|near| known.at(near).is_none_or(is_like))
-                .then_some(shown)
+            let was_at_most = |amps: f64| {
+                let is_like = |it: Rate| it.amps <= amps && it.phases == shown.phases;
+                (second - BLUR_S..=second + BLUR_S).any(|near| known.at(near).is_none_or(is_like))
+            };
+            if !was_at_most(shown.amps) {
+                if shown.amps < own_a || !was_at_most(f64::INFINITY) {
+                    return None;
+                }
+                lowered_a = lowered_a.min(shown.amps);
+            }
+        }
+        let rates = (from_s..self.seconds().end).map(|second| {
+            if second < shown_from_s {
+                return known.at(second).map(|it| Rate { amps: it.amps.min(lowered_a), ..it });
+            }
+            self.at(second)
         });
         Some(Self { from_s, rates: rates.collect::<Option<_>>()? })
     }

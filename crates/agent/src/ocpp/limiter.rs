@@ -214,7 +214,7 @@ impl Limiter {
     fn on_look(&mut self, Time { steady: now, wall_ms }: Time, config: &Config, shown: Allowance) {
         self.allowance = match self.held {
             Some((held, _)) => {
-                self.allowance.as_ref().and_then(|known| shown.behind_own(held.until_s, known))
+                self.allowance.as_ref().and_then(|known| shown.behind_own(held.until_s, held.amps, known))
             }
             None => Some(shown),
         };

@@ -177,6 +177,22 @@ fn a_limit_that_the_owner_sets_during_an_order_holds_within_seconds() {
 }
 
 #[test]
+fn a_limit_stays_while_the_owners_falls_above_it_and_never_rises_over_that() {
+    let config = config();
+    let mut bench = offering(&config, charger());
+    bench.activation = 600;
+    bench.run(20);
+    bench.charger.profiles.push(Profile::standing(1, DEFAULT, 0, vec![(0, (12.0, 3))]));
+    for (activation, seconds, most_a) in [(600, 8, 10.0), (100, 40, 12.0)] {
+        bench.activation = activation;
+        for _ in 0..10 * seconds {
+            bench.step();
+            assert!(limit(&bench.charger.profiles, bench.wall_ms).0 <= most_a, "{activation}");
+        }
+    }
+}
+
+#[test]
 fn a_limit_stays_while_the_schedule_rises() {
     let config = config();
     let rising = vec![(0, (10.0, 3)), (START_MS + 60_000, (16.0, 3))];
