@@ -6,6 +6,6 @@
 
 **Cause:** From reading. `Follower::claim` offers the headroom of the 2,000 W that it shows, and `Follower::steer` applies the order of 20% to the old 4,000 W. So it claims headroom that no order under about 50% moves.
 
-**Since then** a capped inverter claims its old baseline again, as in 0.6.0, to end [passed-cloud-doubles-dispatch](passed-cloud-doubles-dispatch.md). So the cloud counts as delivered power, and the cap still does nothing. Steering by the cloudy power would hide the sun's return, so a fix needs a way to look behind a cap.
+**Since then** a capped inverter claims its old baseline again, as in 0.6.0, to end [passed-cloud-doubles-dispatch](passed-cloud-doubles-dispatch.md). So the cloud counts as delivered power, and the cap still does nothing: 0 W given, 8,063 W shown as delivered and 16 kW as reserve. Steering by the cloudy power would hide the sun's return, so a fix needs a way to look behind a cap.
 
 **Test:** `audit/cases/homes/cloud_ends_dispatch.py`.

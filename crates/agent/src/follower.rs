@@ -115,11 +115,11 @@ impl Follower {
         has_news || is_unread && self.ratings(now).is_ok()
     }
 
-    /// Whether its last power is too old for a claim. The cluster must then count it as any device that has gone silent.
+    /// Whether it has shown no power that is new enough for a claim. The cluster must then count it as any silent device.
     pub fn is_silent(&self, now: DeviceTime) -> bool {
         let measured = self.unread.as_ref().map(|it| it.at).or(self.last.as_ref().map(|it| it.at));
         let stands_ms = self.longest_gap_ms().max(self.rhythm.overdue_ms());
-        measured.is_some_and(|at| ms_between(at, now) > stands_ms + LAST_WORD_MS)
+        measured.is_none_or(|at| ms_between(at, now) > stands_ms + LAST_WORD_MS)
     }
 
     /// Each refresh gives one new reading at most, and carried ones until the next is overdue.
@@ -434,6 +434,7 @@ mod tests {
 
     #[test]
     fn a_claim_follows_a_power_that_gives_no_reading_and_ends_without_any() {
+        assert!(Follower::new(1000, [10, 100]).is_silent(at(0)));
         let (mut follower, mut tripped) = (settled(), refresh(5000, 0.0, 60.0, Some(0)));
         tripped.sample.frequency_hz = Some(0.0);
         follower.on_refresh(tripped);
