@@ -2,10 +2,11 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (43)
+## Open (44)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [backup-in-recovery-stays-stale](bugs/backup-in-recovery-stays-stale.md): It has not been shown on real processes.
+- [cloud-ends-dispatch](bugs/cloud-ends-dispatch.md): Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun.
 - [current-window-lags-unmarked](bugs/current-window-lags-unmarked.md): behind delayed links, three unmarked current windows lacked readings that had been acked 1.3 to 1.6 s before, where 1.2 s are promised.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [drain-reverts-slow-region](bugs/drain-reverts-slow-region.md): each of 24 regions has one battery with a meter of 2.4 s.
@@ -65,7 +66,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (986)
+## Fixed or closed (990)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -443,6 +444,7 @@
 - [lost-report-hides-outsized-park](bugs/lost-report-hides-outsized-park.md): It remains of lowered-limit-hides-large-device.
 - [lowered-limit-hides-large-device](bugs/lowered-limit-hides-large-device.md): A solar park feeds in 300 kW beside 19 homes, and reports that truly.
 - [lowered-limit-ignored-without-loads](bugs/lowered-limit-ignored-without-loads.md): It is fixed for a holder that has had a load of the feeder, and open for one that has not.
+- [lowered-schedule-lifts-limit](bugs/lowered-schedule-lifts-limit.md): Three cars of 16 A were held within a feeder's 25 kW.
 - [made-up-loss-stays](bugs/made-up-loss-stays.md): in a test, the loss of a sealed file stayed although a supplement had all its readings.
 - [made-up-power-counts-as-missed](bugs/made-up-power-counts-as-missed.md): 50 kW of FCR-N are due in full.
 - [many-undone-moves-double-readings](bugs/many-undone-moves-double-readings.md): a restore undid the moves of over 16,384 devices, within 10 minutes of the stop.
@@ -578,6 +580,7 @@
 - [pair-in-one-site-by-choice](bugs/pair-in-one-site-by-choice.md): two disks were full for 1.5 s, one after the other.
 - [parted-relays-halve-feeder](bugs/parted-relays-halve-feeder.md): The manual listed it as a limit.
 - [partial-median-shown-as-whole](bugs/partial-median-shown-as-whole.md): A remainder of quick-minority-moves-median.
+- [passed-cloud-doubles-dispatch](bugs/passed-cloud-doubles-dispatch.md): Four SunSpec solar inverters of 4 kW gave a dispatch of -6.4 kW.
 - [pause-in-tick-drops-gateway](bugs/pause-in-tick-drops-gateway.md): Release 0.5.1 has the same code.
 - [pause-overloads-gateways](bugs/pause-overloads-gateways.md): Gateways with many feeders stayed overloaded after a pause
 - [paused-relay-hands-out-held-list](bugs/paused-relay-hands-out-held-list.md): It remains of skipped-step-ends-control.
@@ -707,6 +710,7 @@
 - [restart-revives-revoked-demand](bugs/restart-revives-revoked-demand.md): It is what is left of replaced-devices-curtail-feeder.
 - [restart-rewrites-past-reserve](bugs/restart-rewrites-past-reserve.md): A restart rewrote the past reserve by today's limits
 - [restart-taken-for-restore](bugs/restart-taken-for-restore.md): The manual listed it as a limit.
+- [restarted-agent-claims-nothing](bugs/restarted-agent-claims-nothing.md): A car of 11 kW and 20 charging batteries shared a feeder of 25 kW.
 - [restarted-agent-ends-owners-setpoint](bugs/restarted-agent-ends-owners-setpoint.md): 0.5.0 ends every setting that it finds.
 - [restarted-controller-triples-deaf-feeders-load](bugs/restarted-controller-triples-deaf-feeders-load.md): It is fixed for feeders on which any device reports headroom, and open for the others.
 - [restarted-drainer-leaves-copies-in-one-site](bugs/restarted-drainer-leaves-copies-in-one-site.md): a gateway was removed while its only neighbour in the site was away, and the other site's loss then took acked readings.
@@ -799,6 +803,7 @@
 - [revoked-token-returns-with-old-map](bugs/revoked-token-returns-with-old-map.md): Revoked tokens worked again
 - [revoked-token-works-after-aggregator-added](bugs/revoked-token-works-after-aggregator-added.md): the site with all aggregators was cut off.
 - [revoked-token-works-after-nodes-change](bugs/revoked-token-works-after-nodes-change.md): a site with most nodes was cut off, and its gateways were removed, or others added.
+- [rising-schedule-ends-relief](bugs/rising-schedule-ends-relief.md): Three cars of 16 A were held within a feeder's 25 kW.
 - [roll-cannot-renew-ended-key](bugs/roll-cannot-renew-ended-key.md): It is a regression, from the fix of old-key-holder-keeps-region.
 - [roll-leaves-unit-disabled](bugs/roll-leaves-unit-disabled.md): a machine that had got its files by a roll ran its node, but would not have started it after a power cut.
 - [roll-restarts-both-controllers](bugs/roll-restarts-both-controllers.md): a relay held step 3 of `rotate command` back, and a release whose controller fails at its start was rolled.
