@@ -60,3 +60,6 @@ Stalls every 4 s then brought out [a second bug](bugs/half-replayed-log-trusts-w
 It did not recur in 8 copies at once on four cores, nor in 12 with stalls of up to 2.5 s. Of those 12, five were too starved to get control at their start, and one was cut short. No node panicked.
 
 Two guesses, from reading. The test takes its first figures 2 s after their windows, when a late command can still change the reserve at the same coverage. And it waits for the gateways' files, but not for the controllers' logbooks, which the reserve needs too.
+
+`the_drill_disk_agrees_with_the_model_before_and_after_a_power_cut` failed in one CI run of three, since its port was still in use. It starts a node 60 times on one port, each just after dropping the last.
+The likely cause, which is not confirmed, is a child that another test had forked, and that held the socket until its `exec`. The tests' `start` now waits for the port. Their checks are unchanged.

@@ -48,8 +48,12 @@ impl Cluster {
         NodeConfig::load(&self.dir.config_path(id)).unwrap()
     }
 
+    /// The port of a node that has just been dropped may still be open, as in a child that another test has forked.
     fn start(&self, id: NodeId) -> Node {
-        Node::start(&self.config(id)).unwrap()
+        until(|| match Node::start(&self.config(id)) {
+            Err(error) if format!("{error:#}").contains("Address already in use") => None,
+            started => Some(started.unwrap()),
+        })
     }
 
     fn map(&self) -> ClusterMap {
