@@ -8,7 +8,7 @@ use nordlicht_wire::RegionId;
 use super::round::{Few, Homes, ROUND, Visit};
 use super::visit::Hearing;
 use super::{Home, Household, World};
-use crate::network::{NO_CONCENTRATOR, Parsed, Reader};
+use crate::network::{CommandId, Commands, NO_CONCENTRATOR, Received};
 
 /// What a home and the record need of an order, in one word: its activation, its response, and whether that is overruled.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +41,7 @@ impl Acting {
 
 /// Gives each visited home the commands whose [stamps](crate::network::Stamps) are not after its visit.
 #[inline(never)]
-pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &mut Reader, mut visits: &[Visit]) {
+pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &Commands, mut visits: &[Visit]) {
     while let Some(first) = visits.first() {
         let concentrator = world.network.lines[first.index as usize].concentrator;
         // No command waits for a direct device.
@@ -55,20 +55,25 @@ pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &mut Rea
             place = waiting.place + 1;
             let times = neighbours.iter().map(|visit| (visit.index, visit.at_us));
             let count = world.network.stamps.take((concentrator, waiting.place), times, &mut stamped);
-            let Some(parsed) = (count > 0).then(|| known.get(waiting.id)).flatten() else { continue };
+            let Some(command) = (count > 0).then(|| known.get(waiting.id)).flatten() else { continue };
             if let Some(recorder) = world.recorder.as_ref().filter(|_| !waiting.renews) {
                 stamped[..count]
                     .iter()
                     .for_each(|&(index, _)| prefetch_at(recorder.orders(), index as usize));
             }
-            hear_command(homes.borrow(), world, parsed, &stamped[..count]);
+            hear_command(homes.borrow(), world, (waiting.id, command), &stamped[..count]);
         }
     }
 }
 
 /// Gives one command to up to a round of homes, each as of its own time.
 #[inline(never)]
-fn hear_command(mut homes: Homes, world: &mut World, parsed: &Parsed, times: &[(u32, u64)]) {
+fn hear_command(
+    mut homes: Homes,
+    world: &mut World,
+    (id, command): (CommandId, &Received),
+    times: &[(u32, u64)],
+) {
     let (mut obeyed, mut stirred) = (Few::new(), Few::new());
     for &(index, now_us) in times {
         let home = homes.at(index);
@@ -77,15 +82,20 @@ fn hear_command(mut homes: Homes, world: &mut World, parsed: &Parsed, times: &[(
         }
         let now = home.household.clock.read(now_us);
         let before = home.device.order(now).map_or(Acting::NONE, Acting::of);
-        let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
-        home.device.receive_command(&parsed.terms, &mut hearing);
+        let mut hearing = Hearing::new(world, index, (now_us, now), Some(command));
+        home.device.receive_command(command.terms(), &mut hearing);
         let was_following = before != Acting::NONE;
         let Some(after) = hearing.applied else {
             home.miss_command(world, index, now_us, was_following);
             continue;
         };
         if before != after {
-            home.household.change(world, index, (now_us, parsed.terms.command.head.region), [before, after]);
+            home.household.change(
+                world,
+                index,
+                (now_us, command.terms().command.head.region),
+                [before, after],
+            );
         }
         obeyed.push(Obeyed { device: index, now_us, order: after.activation(), was_following });
         if home.device.turns_to_relays(now) {
@@ -93,7 +103,7 @@ fn hear_command(mut homes: Homes, world: &mut World, parsed: &Parsed, times: &[(
         }
     }
     if let Some(recorder) = &mut world.recorder {
-        recorder.applied_all((parsed.id, &parsed.terms.command.head, parsed.received.at_us), &obeyed);
+        recorder.applied_all((id, &command.terms().command.head, command.at_us), &obeyed);
     }
     stirred.iter().for_each(|&(index, now_us)| homes.at(index).reconsider_nap(world, index, now_us));
 }
@@ -127,13 +137,19 @@ impl Household {
 impl Home {
     /// [`read_commands`] for one home.
     #[inline(always)]
-    pub fn read_commands(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
+    pub fn read_commands(&mut self, world: &mut World, known: &Commands, index: u32, now_us: u64) {
         read_commands(Homes::one(self, index), world, known, &[Visit::new(index, now_us, 0)]);
     }
 
     /// [`hear_command`] for one home.
-    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) {
-        hear_command(Homes::one(self, index), world, parsed, &[(index, now_us)]);
+    pub fn hear_command(
+        &mut self,
+        world: &mut World,
+        index: u32,
+        now_us: u64,
+        command: (CommandId, &Received),
+    ) {
+        hear_command(Homes::one(self, index), world, command, &[(index, now_us)]);
     }
 
     /// The device has not applied a command.

@@ -8,7 +8,7 @@ use nordlicht_record::Recorder;
 use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 
 use super::{Home, World, acks, obeying, reporting};
-use crate::network::{Line, Reader};
+use crate::network::{Commands, Line};
 
 /// The homes of a round fit the first-level cache.
 pub const ROUND: usize = 32;
@@ -90,7 +90,7 @@ pub struct Round<'a> {
 
 impl Round<'_> {
     /// No home may have two of the `visits`.
-    pub fn play(mut self, homes: &mut Homes, world: &mut World, known: &mut Reader, visits: &[Visit]) {
+    pub fn play(mut self, homes: &mut Homes, world: &mut World, known: &Commands, visits: &[Visit]) {
         obeying::read_commands(homes.borrow(), world, known, visits);
         acks::read(homes.borrow(), world, visits);
         reporting::report(homes.borrow(), world, visits, &mut self);

@@ -8,7 +8,7 @@ use nordlicht_wire::{Command, KeyList, Rejected, Values, VerifyingKey};
 
 use super::obeying::Acting;
 use super::{Home, World};
-use crate::network::Parsed;
+use crate::network::Received;
 
 /// A device while it receives.
 pub(super) struct Hearing<'a> {
@@ -17,7 +17,7 @@ pub(super) struct Hearing<'a> {
     /// The real time, and the device's.
     now_us: u64,
     now: DeviceTime,
-    command: Option<&'a Parsed<'a>>,
+    command: Option<&'a Received>,
     pub applied: Option<Acting>,
 }
 
@@ -27,7 +27,7 @@ impl<'a> Hearing<'a> {
         world: &'a mut World,
         index: u32,
         (now_us, now): (u64, DeviceTime),
-        command: Option<&'a Parsed<'a>>,
+        command: Option<&'a Received>,
     ) -> Self {
         Self { world, index, now_us, now, command, applied: None }
     }

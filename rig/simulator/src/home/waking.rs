@@ -7,7 +7,7 @@
 use super::round::{Few, Homes, ROUND, Round, Visit};
 use super::{Home, Household, World, acks, obeying};
 use crate::clock::true_monotonic_us;
-use crate::network::{ESTIMATE_STEP_MHZ, Reader, fault};
+use crate::network::{Commands, ESTIMATE_STEP_MHZ, fault};
 use crate::wheel::{TICK_US, tick_after};
 
 /// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
@@ -19,7 +19,7 @@ pub(super) const QUIET_US: u64 = 44_000 + nordlicht_concentrator::READING_LINGER
 pub fn hear_alarms(
     homes: &mut [Home],
     world: &mut World,
-    known: &mut Reader,
+    known: &Commands,
     alarms: &[(u32, u32)],
     late_us: u64,
 ) {
@@ -48,7 +48,7 @@ pub fn hear_alarms(
 pub fn end_naps(
     homes: &mut [Home],
     world: &mut World,
-    known: &mut Reader,
+    known: &Commands,
     napping: &[u32],
     (now_us, late_us): (u64, u64),
 ) {
@@ -81,7 +81,7 @@ pub fn end_naps(
 pub fn visit_all<T>(
     homes: &mut [Home],
     world: &mut World,
-    known: &mut Reader,
+    known: &Commands,
     (entries, index): (&[T], impl Fn(&T) -> u32),
     (mut clock, fetch): (impl FnMut() -> u64, impl Fn(&Home, &World, u32)),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
@@ -106,7 +106,7 @@ pub fn visit_all<T>(
 
 /// Has a round of homes do all that has waited, up to `now_us`.
 #[inline(never)]
-fn catch_up(mut homes: Homes, world: &mut World, known: &mut Reader, indices: &[u32], now_us: u64) {
+fn catch_up(mut homes: Homes, world: &mut World, known: &Commands, indices: &[u32], now_us: u64) {
     indices.iter().for_each(|&index| world.network.fetch_letter(index));
     loop {
         let mut visits = Few::new();
@@ -132,7 +132,7 @@ fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {
 
 impl Home {
     /// Does all that has waited, up to `now_us`.
-    pub fn catch_up(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
+    pub fn catch_up(&mut self, world: &mut World, known: &Commands, index: u32, now_us: u64) {
         catch_up(Homes::one(self, index), world, known, &[index], now_us);
     }
 

@@ -1,5 +1,4 @@
-//! The distinct commands that have reached a shard. Its devices share their bytes, and one check of each
-//! signature.
+//! The distinct commands that have reached a shard. Its devices share their parsing, and one check of each signature.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -15,22 +14,29 @@ const RECENT: usize = 64;
 
 pub type CommandId = u32;
 
+self_cell::self_cell!(
+    struct Bytes {
+        owner: Box<[u8]>,
+        #[covariant]
+        dependent: Terms,
+    }
+);
+
 pub struct Received {
-    bytes: Box<[u8]>,
+    bytes: Bytes,
     pub at_us: u64,
     signed: OnceCell<bool>,
 }
 
-pub struct Parsed<'a> {
-    pub id: CommandId,
-    pub terms: Terms<'a>,
-    pub received: &'a Received,
-}
+impl Received {
+    #[inline(always)]
+    pub fn terms(&self) -> &Terms<'_> {
+        self.bytes.borrow_dependent()
+    }
 
-impl Parsed<'_> {
     #[inline]
     pub fn is_signed(&self, verifier: &Verifier) -> bool {
-        *self.received.signed.get_or_init(|| verifier.is_signed(self))
+        *self.signed.get_or_init(|| verifier.is_signed(self))
     }
 }
 
@@ -56,31 +62,6 @@ impl Gist {
     }
 }
 
-/// Parses a command once for a run of devices.
-pub struct Reader<'a> {
-    all: &'a Commands,
-    /// In a swing, several commands wait for each device.
-    last: [Option<Parsed<'a>>; 6],
-    oldest: usize,
-}
-
-impl<'a> Reader<'a> {
-    /// As [`Commands::get`].
-    #[inline(always)]
-    pub fn get(&mut self, id: CommandId) -> Option<&Parsed<'a>> {
-        let is_it = |last: &Option<Parsed>| last.as_ref().is_some_and(|last| last.id == id);
-        let place = self.last.iter().position(is_it).unwrap_or_else(|| self.parse(id));
-        self.last[place].as_ref()
-    }
-
-    #[cold]
-    fn parse(&mut self, id: CommandId) -> usize {
-        let place = self.oldest;
-        (self.last[place], self.oldest) = (self.all.get(id), (place + 1) % self.last.len());
-        place
-    }
-}
-
 /// Checks signatures for all of a process's shards, and remembers the latest results.
 pub struct Verifier {
     key: VerifyingKey,
@@ -94,13 +75,13 @@ impl Verifier {
 
     /// It never waits for another thread, which may be stalled.
     #[cold]
-    fn is_signed(&self, parsed: &Parsed) -> bool {
-        let bytes = &parsed.received.bytes;
+    fn is_signed(&self, received: &Received) -> bool {
+        let bytes = received.bytes.borrow_owner();
         let look_up = |recent: MutexGuard<VecDeque<(Box<[u8]>, bool)>>| {
             recent.iter().find(|(known, _)| known == bytes).map(|&(_, signed)| signed)
         };
         self.recent.try_lock().ok().and_then(look_up).unwrap_or_else(|| {
-            let signed = parsed.terms.command.verify(&self.key).is_ok();
+            let signed = received.terms().command.verify(&self.key).is_ok();
             if let Ok(mut recent) = self.recent.try_lock() {
                 recent.truncate(RECENT - 1);
                 recent.push_front((bytes.clone(), signed));
@@ -120,28 +101,22 @@ pub struct Commands {
 impl Commands {
     /// `None` if the bytes are no command.
     pub fn add(&mut self, now_us: u64, bytes: &[u8]) -> Option<CommandId> {
-        let same =
-            |kept: &Received| kept.bytes.last_chunk::<8>() == bytes.last_chunk() && *kept.bytes == *bytes;
-        let back = self.kept.iter().rev().take(RECENT).position(same);
+        let mut recent = self.kept.iter().rev().take(RECENT).map(|kept| &kept.bytes.borrow_owner()[..]);
+        let back = recent.position(|kept| kept.last_chunk::<8>() == bytes.last_chunk() && kept == bytes);
         if back.is_none() {
-            Command::parse(bytes).ok()?;
+            let bytes = Bytes::try_new(bytes.into(), |bytes| Command::parse(bytes).map(Terms::of)).ok()?;
             if self.kept.len() == MAX_KEPT {
                 self.overflows += 1;
                 self.drop_oldest();
             }
-            self.kept.push_back(Received { bytes: bytes.into(), at_us: now_us, signed: OnceCell::new() });
+            self.kept.push_back(Received { bytes, at_us: now_us, signed: OnceCell::new() });
         }
         Some(self.first.wrapping_add((self.kept.len() - 1 - back.unwrap_or(0)) as CommandId))
     }
 
     #[inline]
-    pub fn get(&self, id: CommandId) -> Option<Parsed<'_>> {
-        let received = self.kept.get(id.wrapping_sub(self.first) as usize)?;
-        Some(Parsed { id, terms: Terms::of(Command::parse(&received.bytes).ok()?), received })
-    }
-
-    pub fn reader(&self) -> Reader<'_> {
-        Reader { all: self, last: [const { None }; _], oldest: 0 }
+    pub fn get(&self, id: CommandId) -> Option<&Received> {
+        self.kept.get(id.wrapping_sub(self.first) as usize)
     }
 
     /// Oldest first.

@@ -268,7 +268,7 @@ impl Network {
             let start_us = came_us.max(concentrator.busy_until_us);
             most = most.saturating_sub(lines.len());
             concentrator.busy_until_us = start_us + FAN_OUT_US * lines.len() as u64;
-            let Some(command) = down.known.get(id).map(|it| it.terms.command) else { continue };
+            let Some(command) = down.known.get(id).map(|it| it.terms().command) else { continue };
             // What a concentrator sends under a fault may reach nobody.
             let gist =
                 concentrator.faults.is_empty().then(|| Gist::of(&command, concentrator.directory.feeder));

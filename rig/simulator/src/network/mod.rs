@@ -24,7 +24,7 @@ use anyhow::ensure;
 use nordlicht_wire::{Ack, Hello, Welcome};
 pub use offered::Offered;
 
-pub use self::commands::{CommandId, Commands, Parsed, Reader, Verifier};
+pub use self::commands::{CommandId, Commands, Received, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 use self::down::Links;

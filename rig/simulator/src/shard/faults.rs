@@ -159,8 +159,7 @@ impl Shard {
     fn catch_up(&mut self, now_us: u64, struck: &[u32], effect: Option<DeviceEffect>) {
         let Self { homes, world, down, .. } = self;
         let waits = |&home: &u32| !spares_naps(effect) || world.network.nap_over(home, now_us).is_some();
-        let (waiting, known) =
-            (Vec::from_iter(struck.iter().copied().filter(waits)), &mut down.known.reader());
+        let (waiting, known) = (Vec::from_iter(struck.iter().copied().filter(waits)), &down.known);
         visit_all(homes, world, known, (&waiting, |&home| home), (|| now_us, |_, _, _| {}), |_, _, _, _| {});
         for &home in struck.iter().filter(|_| !spares_naps(effect)) {
             world.network.single_out_commands(home, down);
@@ -307,7 +306,7 @@ impl Shard {
                     self.down
                         .known
                         .get(id)
-                        .is_some_and(|known| known.terms.command.addresses(group.0, group.1))
+                        .is_some_and(|known| known.terms().command.addresses(group.0, group.1))
                 };
                 theirs = (Some(group), commands.iter().copied().filter(addressed).collect());
             }
@@ -323,17 +322,17 @@ impl Shard {
 
     fn deliver_again(&mut self, now_us: u64, home: u32, id: CommandId) {
         let Self { homes, world, down, faults, .. } = self;
-        let Some(parsed) = down.known.get(id) else { return };
-        homes[home as usize].catch_up(world, &mut down.known.reader(), home, now_us);
+        let Some(command) = down.known.get(id) else { return };
+        homes[home as usize].catch_up(world, &down.known, home, now_us);
         if faults.let_pass(world, (home, id)) {
-            homes[home as usize].hear_command(world, home, now_us, &parsed);
+            homes[home as usize].hear_command(world, home, now_us, (id, command));
         }
     }
 
     /// Takes one turn at each flood, and says whether any is behind.
     pub(super) fn flood(&mut self) -> bool {
         let Self { homes, world, faults, down, .. } = self;
-        let (mut behind, known) = (false, &mut down.known.reader());
+        let (mut behind, known) = (false, &down.known);
         for fault in faults.active.iter_mut().filter(|fault| !fault.homes.is_empty()) {
             let Some(DeviceEffect::Flood { factor }) = fault.effect else { continue };
             let (count, elapsed_us) = (fault.homes.len() as u64, true_monotonic_us() - fault.since_us);

@@ -98,7 +98,7 @@ impl Shard {
             batteries.response_w += caught_up * (batteries.target_w - batteries.response_w);
         }
         for home in Vec::from_iter(world.recorder.iter().flat_map(|recorder| recorder.owed_again(now_us))) {
-            homes[home as usize].catch_up(world, &mut down.known.reader(), home, now_us);
+            homes[home as usize].catch_up(world, &down.known, home, now_us);
         }
         let offered = std::mem::take(&mut world.network.exchange.offered);
         if let Some(recorder) = &mut world.recorder {
@@ -120,7 +120,7 @@ impl Shard {
     }
 
     fn finish_homes(&mut self, now_us: u64) {
-        let known = &mut self.down.known.reader();
+        let known = &self.down.known;
         for (index, home) in (0..).zip(&mut self.homes) {
             home.read_commands(&mut self.world, known, index, now_us);
             home.finish(&mut self.world, index, now_us);

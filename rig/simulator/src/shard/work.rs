@@ -106,7 +106,7 @@ impl Shard {
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
         alarms.clone_into(&mut self.waking);
         let Self { homes, world, down, waking, .. } = self;
-        let known = &mut down.known.reader();
+        let known = &down.known;
         hear_alarms(homes, world, known, waking, late_us);
         // The recorder counts each sample's lag itself.
         world.status.lag.add(Work::Samples, late_us, waking.len());
@@ -119,7 +119,7 @@ impl Shard {
         let sweep = self.world.network.begin_sweep(now_us, &mut self.napping)?;
         self.take_steps(now_us);
         let Self { homes, world, down, napping, .. } = self;
-        let known = &mut down.known.reader();
+        let known = &down.known;
         end_naps(homes, world, known, napping, (now_us, sweep.late_us));
         world.status.lag.add(Work::Samples, sweep.late_us, napping.len());
         let (late_us, frames) = world.network.end_sweep(sweep);
@@ -142,25 +142,20 @@ impl Shard {
         self.stamp(now_us);
         let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
-        let stamped = &mut known.reader();
-        let mut parsed = (due[0].1, known.get(due[0].1));
         let fetch = |_: &Home, world: &World, index| {
             world.recorder.iter().for_each(|recorder| prefetch_at(recorder.orders(), index as usize))
         };
         visit_all(
             homes,
             world,
-            stamped,
+            known,
             (due, |entry| entry.0),
             (true_monotonic_us, fetch),
             #[inline(always)]
             |home, world, &entry, now_us| {
-                if parsed.0 != entry.1 {
-                    parsed = (entry.1, known.get(entry.1));
-                }
-                let Some(command) = &parsed.1 else { return };
+                let Some(command) = known.get(entry.1) else { return };
                 if faults.let_pass(world, entry) {
-                    home.hear_command(world, entry.0, now_us, command);
+                    home.hear_command(world, entry.0, now_us, (entry.1, command));
                 }
             },
         );
@@ -169,7 +164,7 @@ impl Shard {
 
     fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.acks.take(now_us, most)?;
-        let known = &mut self.down.known.reader();
+        let known = &self.down.known;
         visit_all(
             &mut self.homes,
             &mut self.world,
@@ -186,7 +181,7 @@ impl Shard {
 
     fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.notices.take(now_us, most)?;
-        let known = &mut self.down.known.reader();
+        let known = &self.down.known;
         visit_all(
             &mut self.homes,
             &mut self.world,
