@@ -1,6 +1,6 @@
 //! The concentrator: it bundles its devices' frames on the way up, and fans commands out. It holds no key.
 //!
-//! The simulator embeds [`Bundler`], [`Hellos`], [`FanOut`] and [`CommandQueue`]. It needs no directory, since it knows where its devices are.
+//! The simulator embeds [`Bundler`], [`Hellos`], [`Newest`], [`FanOut`] and [`CommandQueue`]. It needs no directory, since it knows where its devices are.
 
 mod bundler;
 pub mod cli;
@@ -19,6 +19,7 @@ pub use fan_out::FanOut;
 pub use hellos::Hellos;
 pub use queue::{CommandQueue, FanOuts};
 pub use regions::Regions;
+pub use repeats::Newest;
 
 /// The most devices behind one concentrator.
 pub const MAX_DEVICES: usize = 2000;

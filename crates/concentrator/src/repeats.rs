@@ -23,11 +23,16 @@ pub struct Newest {
 impl Newest {
     /// Notes a frame, and says whether it is a reading that has come before. One that the link has lost is none, if its
     /// retry comes within the 3.2 s that are remembered.
+    #[inline]
     pub fn is_repeat(&mut self, now: Mono, frame: &[u8]) -> bool {
-        let Some(head) = frame.as_array().filter(|it| Reading::is_one(it)).map(Reading::head_of) else {
-            return false;
-        };
-        let step = head.time_ms / u64::from(Interval::Ms25.ms());
+        let head = frame.as_array().filter(|it| Reading::is_one(it)).map(Reading::head_of);
+        head.is_some_and(|head| self.has_come(now, head.time_ms))
+    }
+
+    /// [`Self::is_repeat`] for a reading with this sample time.
+    #[inline]
+    pub fn has_come(&mut self, now: Mono, time_ms: u64) -> bool {
+        let step = time_ms / u64::from(Interval::Ms25.ms());
         let shifted = |bits: u128, steps: u64| bits.unbounded_shl(steps.min(u128::BITS.into()) as u32);
         if step > self.step || now >= self.believed_until {
             let seen = step.checked_sub(self.step).map_or(0, |steps| shifted(self.seen, steps)) | 1;

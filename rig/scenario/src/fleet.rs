@@ -23,6 +23,8 @@ pub struct Fleet {
     pub duplicate: f64,
     /// The share of frames held [`Fleet::REORDER_US`] longer.
     pub reorder: f64,
+    /// The network clears the mark of lower effort that concentrators put on repeated readings.
+    pub clears_marks: bool,
     /// What each battery holds when it is full.
     pub battery_wh: f64,
     /// The drill turns live batches on in every region.

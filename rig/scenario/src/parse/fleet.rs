@@ -24,6 +24,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         "links",
         "duplicate",
         "reorder",
+        "clears_marks",
         "battery_wh",
         "batches",
     ])?;
@@ -49,6 +50,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         ids,
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
+        clears_marks: table.get("clears_marks")?.unwrap_or(false),
         battery_wh: table.within("battery_wh", 1.0..=1e6)?.unwrap_or(9000.0),
         batches: table.get("batches")?.unwrap_or(false),
     })

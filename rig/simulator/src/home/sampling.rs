@@ -192,7 +192,7 @@ impl Host for Sampling<'_> {
         let faults = self.world.network.lines[index as usize].faults;
         // An invalid reading goes out as it is, to be refused.
         let arrives_us = if faults & fault::GARBLE == 0 || fresh && !reading.values.is_valid() {
-            self.world.network.send_reading(due_us, index, path, (reading, key), 1)
+            self.world.network.send_reading(due_us, index, path, (reading, key))
         } else {
             misbehave::send_garbled(self.world, due_us, index, path, &reading.seal(key));
             None

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, Hellos, READING_LINGER};
+use nordlicht_concentrator::{Bundler, Hellos, Newest, READING_LINGER};
 use nordlicht_core::Mono;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::inflow::{Lane, Leaving};
 use super::ports::Ports;
+use super::repeats::Sealed;
 use super::{Frame, Network, Offered, fault};
 use crate::wheel::{TICK_US, Tick, tick_after};
 
@@ -66,11 +67,24 @@ pub struct Sweep {
 }
 
 impl Concentrator {
-    /// Adds frames of one kind to the bundle for `server`.
-    fn push(&mut self, at_us: u64, server: SocketAddr, (frames, len): (&[u8], usize), outlet: &mut Outlet) {
-        let send =
-            |to, datagram: &[u8]| outlet.send(fate(&self.faults, Peer::Server(to), true), to, datagram);
-        self.bundler.push_all(Mono(at_us), server, frames, len, send);
+    /// Adds frames of one kind to the bundle for `server`, or to that of its repeats.
+    fn push(
+        &mut self,
+        at_us: u64,
+        (server, are_repeats): (SocketAddr, bool),
+        (frames, len): (&[u8], usize),
+        outlet: &mut Outlet,
+    ) {
+        let fate = |to| fate(&self.faults, Peer::Server(to), true);
+        if are_repeats {
+            self.repeats.push_all(Mono(at_us), server, frames, len, |to, datagram| {
+                outlet.send_repeats(fate(to), to, datagram)
+            });
+        } else {
+            self.bundler.push_all(Mono(at_us), server, frames, len, |to, datagram| {
+                outlet.send(fate(to), to, datagram)
+            });
+        }
     }
 
     /// Its notice to the device goes down as a server's frame would.
@@ -97,12 +111,13 @@ impl Network {
     pub(super) fn bundle<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
-        if frame.news {
-            self.lines[frame.home as usize].set_heard_at(Some(frame.address));
-        }
+        let is_new_link = frame.news && self.lines[frame.home as usize].set_heard_at(Some(frame.address));
         let server = *self.up.server(frame);
         self.at_concentrator(now_us, frame.concentrator, |concentrator, outlet| {
             concentrator.directory.learn(frame.home, kind, bytes);
+            if is_new_link {
+                *concentrator.newest(frame.home) = Newest::default();
+            }
             if kind == Kind::Hello
                 && let Ok(hello) = Hello::peek(bytes)
             {
@@ -113,18 +128,25 @@ impl Network {
                 if Hellos::takes(kind) {
                     concentrator.greet(now_us, server, bytes, outlet);
                 } else {
-                    concentrator.push(now_us, server, (bytes, bytes.len()), outlet);
+                    let is_repeat =
+                        !frame.is_sorted && concentrator.newest(frame.home).is_repeat(Mono(now_us), bytes);
+                    concentrator.push(now_us, (server, is_repeat), (bytes, bytes.len()), outlet);
                 }
             }
         });
     }
 
-    /// Readings that it has seen before have reached a concentrator that has no fault.
-    pub(super) fn bundle_repeats(&mut self, now_us: u64, way: &Frame<0>, frames: &[[u8; Reading::LEN]]) {
+    /// Readings that have met the rule for repeats have reached their concentrator.
+    pub(super) fn bundle_readings(
+        &mut self,
+        at_us: u64,
+        way: &Frame<0>,
+        frames: &[Sealed],
+        are_repeats: bool,
+    ) {
         let server = *self.up.server(way);
-        self.at_concentrator(now_us, way.concentrator, |concentrator, outlet| {
-            let send = |to, datagram: &[u8]| outlet.send_repeats(Fate::Passes, to, datagram);
-            concentrator.repeats.push_all(Mono(now_us), server, frames.as_flattened(), Reading::LEN, send);
+        self.at_concentrator(at_us, way.concentrator, |concentrator, outlet| {
+            concentrator.push(at_us, (server, are_repeats), (frames.as_flattened(), Reading::LEN), outlet);
         });
     }
 

@@ -2,14 +2,19 @@
 
 use std::hint::cold_path;
 
+use arrayvec::ArrayVec;
+use nordlicht_concentrator::Newest;
+use nordlicht_core::Mono;
 use nordlicht_record::Taken;
+use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::Key;
 
 use super::bundling::leaves_us;
-use super::inflow::Lane;
-use super::{Directory, Letters, Line, Naps, Network, Trips};
-use crate::home::{Few, ROUND};
-use crate::wheel::{Tick, tick_after};
+use super::inflow::{Lane, Sent};
+use super::repeats::Repeat;
+use super::{Directory, Frame, Letters, Line, Naps, Network, Trips};
+use crate::home::ROUND;
+use crate::wheel::{TICK_US, Tick, Wheel, tick_after};
 
 /// The frame is lost.
 const NEVER: Tick = Tick::MAX;
@@ -38,6 +43,8 @@ pub struct Inlet<'a> {
     trips: &'a mut Trips,
     lane: &'a mut Lane,
     directory: &'a mut Directory,
+    newest: &'a mut [Newest],
+    repeats: &'a mut Wheel<Repeat>,
     /// When bundles last left, and the earliest end of the naps that it has begun.
     swept: Tick,
     shows: Tick,
@@ -48,14 +55,28 @@ impl Network {
     /// That of a home's readings, if they flow into its concentrator undisturbed.
     #[inline(always)]
     pub fn inlet(&mut self, home: u32) -> Option<Inlet<'_>> {
-        let Self { lines, letters, naps, trips, exchange, .. } = self;
+        let Self { lines, letters, naps, trips, exchange, up, .. } = self;
         let way =
             Way { concentrator: lines[home as usize].concentrator, gateway: lines[home as usize].gateway()? };
         let index = usize::from(way.concentrator);
         let concentrator = exchange.concentrators.get_mut(index).filter(|it| it.takes_inflow())?;
         let (swept, directory) = (concentrator.inflow.swept, &mut concentrator.directory);
         let (lane, sweep_us) = (concentrator.inflow.lane(way.gateway), &mut exchange.sweep_us[index]);
-        Some(Inlet { way, lines, letters, naps, trips, lane, directory, swept, shows: Tick::MAX, sweep_us })
+        let (newest, repeats) = (&mut concentrator.newest[..], &mut up.repeats);
+        Some(Inlet {
+            way,
+            lines,
+            letters,
+            naps,
+            trips,
+            lane,
+            directory,
+            newest,
+            repeats,
+            swept,
+            shows: Tick::MAX,
+            sweep_us,
+        })
     }
 }
 
@@ -65,19 +86,36 @@ impl Inlet<'_> {
         self.lines
     }
 
+    /// Starts to load the homes' acks, and what their concentrator knows of their readings.
     #[inline(always)]
-    pub fn fetch_letters(&self, homes: &[u32]) {
-        homes.iter().for_each(|&home| self.letters.prefetch(&self.lines[home as usize].mailbox));
+    pub fn fetch(&self, homes: &[u32]) {
+        for &home in homes {
+            self.letters.prefetch(&self.lines[home as usize].mailbox);
+            prefetch_at(self.newest, home.wrapping_sub(self.directory.homes.start) as usize);
+        }
     }
 
     /// Sends readings that their devices hold from now on, and notes in each sample when it will have crossed.
     #[inline(always)]
     pub fn send(&mut self, taken: &mut [Taken], keys: &[Key; ROUND]) {
-        let (mut ticks, mut copies) = ([NEVER; ROUND], Few::new());
-        cross_all(self.lines, self.trips, taken, &mut ticks, &mut copies);
+        let (mut ticks, mut others) = ([NEVER; ROUND], Others::new());
+        cross_all(
+            self.lines,
+            (self.newest, self.directory.homes.start),
+            self.trips,
+            taken,
+            &mut ticks,
+            &mut others,
+        );
         push_all(self.lane, self.directory, taken, keys, &ticks);
-        for (place, tick) in copies {
-            push_all(self.lane, self.directory, &taken[place..=place], &keys[place..], &[tick]);
+        for (place, tick, is_repeat) in others {
+            let Taken { device, reading, .. } = &taken[place];
+            if is_repeat {
+                let way = Frame::through(*device, &self.lines[*device as usize], self.way.gateway);
+                self.repeats.push(tick, Repeat::new(tick, &way, Sent::Reading(reading, &keys[place])));
+            } else {
+                push_all(self.lane, self.directory, &taken[place..=place], &keys[place..], &[tick]);
+            }
         }
     }
 
@@ -104,16 +142,20 @@ impl Inlet<'_> {
     }
 }
 
-/// Draws when each reading arrives. `copies` gets the places of those that arrive twice, with the second time.
+/// Repeats and second copies: each one's place, its arrival, and whether it is a repeat.
+type Others = ArrayVec<(usize, Tick, bool), { 2 * ROUND }>;
+
+/// Draws when each reading arrives, and has its concentrator sort it.
 #[inline(never)]
 fn cross_all(
     lines: &mut [Line],
+    (newest, first_home): (&mut [Newest], u32),
     trips: &mut Trips,
     taken: &mut [Taken],
     ticks: &mut [Tick; ROUND],
-    copies: &mut Few<(usize, Tick)>,
+    others: &mut Others,
 ) {
-    for (place, (Taken { device, sample, .. }, first)) in taken.iter_mut().zip(ticks).enumerate() {
+    for (place, (Taken { device, reading, sample }, first)) in taken.iter_mut().zip(ticks).enumerate() {
         let (line, mut arrives) = (&mut lines[*device as usize], NEVER);
         line.held = line.held.wrapping_add(1);
         sample.arrives_us = trips.cross(
@@ -122,11 +164,13 @@ fn cross_all(
             sample.scheduled_us,
             #[inline(always)]
             |tick| {
-                if arrives == NEVER {
+                let newest = &mut newest[(*device - first_home) as usize];
+                let is_repeat = newest.has_come(Mono(tick * TICK_US), reading.head.time_ms);
+                if arrives == NEVER && !is_repeat {
                     arrives = tick;
                 } else {
                     cold_path();
-                    copies.push((place, tick));
+                    others.push((place, tick, is_repeat));
                 }
             },
         );

@@ -110,8 +110,9 @@ impl Line {
         self.faults & fault::OFFLINE_OUT == 0 && self.is_heard()
     }
 
-    pub fn set_heard_at(&mut self, address: Option<u8>) {
-        self.heard_at = address.unwrap_or(UNHEARD);
+    /// Says whether that is news.
+    pub fn set_heard_at(&mut self, address: Option<u8>) -> bool {
+        std::mem::replace(&mut self.heard_at, address.unwrap_or(UNHEARD)) != self.heard_at
     }
 }
 

@@ -12,12 +12,12 @@ mod mailbox;
 mod naps;
 mod offered;
 mod ports;
+mod repeats;
 mod replays;
 mod stamps;
 mod up;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::ensure;
@@ -37,6 +37,7 @@ pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
 pub use self::stamps::Stamps;
 pub use self::up::Uplinks;
+use crate::plan::Plan;
 use crate::protocol::ConcentratorFault;
 
 /// The longest frame on the way up, but for batches, and down.
@@ -58,9 +59,19 @@ pub struct Frame<const N: usize> {
     /// On the way up: which of the device's addresses it is from, and whether its concentrator may not know.
     address: u8,
     news: bool,
+    /// On the way up: its concentrator has already found it to be no [repeat](repeats).
+    is_sorted: bool,
     /// How many times it is sent, back to back.
     copies: u8,
     len: u16,
+}
+
+impl Frame<0> {
+    /// The way from a device through its concentrator.
+    #[inline(always)]
+    fn through(home: u32, line: &Line, server: u16) -> Self {
+        Self { server, concentrator: line.concentrator, address: line.address, ..Self::new(home, &[]) }
+    }
 }
 
 impl<const N: usize> Frame<N> {
@@ -77,6 +88,7 @@ impl<const N: usize> Frame<N> {
             concentrator: NO_CONCENTRATOR,
             address: 0,
             news: false,
+            is_sorted: false,
             copies: 1,
             len: frame.len() as u16,
             bytes,
@@ -86,8 +98,8 @@ impl<const N: usize> Frame<N> {
     /// Other bytes on the same way.
     #[inline(always)]
     fn with<const M: usize>(&self, bytes: &[u8]) -> Frame<M> {
-        let Self { home, server, concentrator, address, news, copies, .. } = *self;
-        Frame { server, concentrator, address, news, copies, ..Frame::new(home, bytes) }
+        let Self { home, server, concentrator, address, news, is_sorted, copies, .. } = *self;
+        Frame { server, concentrator, address, news, is_sorted, copies, ..Frame::new(home, bytes) }
     }
 
     #[inline]
@@ -145,10 +157,10 @@ impl Network {
         lines: Vec<Line>,
         trips: Trips,
         (feeders, concentrators): (&[Directory], Vec<Directory>),
-        relays: &[SocketAddr],
+        plan: &Plan,
         sockets: usize,
     ) -> anyhow::Result<Self> {
-        let devices = lines.len() as u32;
+        let (devices, relays) = (lines.len() as u32, &plan.relays);
         ensure!(devices <= MAX_DEVICES, "one thread can't drive {devices} devices; allow the plan more");
         ensure!(concentrators.len() < NO_CONCENTRATOR.into(), "one thread can't drive so many feeders");
         let mut neighbours = Vec::new();
@@ -161,7 +173,7 @@ impl Network {
             }
             neighbours.extend(feeders.iter().flat_map(|feeder| feeder.split(size.max(1))));
         }
-        let ports = Ports::open(relays, concentrators.len(), devices, neighbours.len())?;
+        let ports = Ports::open(plan, concentrators.len(), devices, neighbours.len())?;
         let stamps = Stamps::new(now_us, concentrators.len());
         let exchange = Exchange {
             due_us: vec![u64::MAX; concentrators.len()],
@@ -197,11 +209,9 @@ impl Network {
         concentrator.faults.push((id, fault.clone()));
         if *fault == ConcentratorFault::Down {
             concentrator.crash();
-            concentrator
-                .directory
-                .homes
-                .clone()
-                .for_each(|home| self.lines[home as usize].set_heard_at(None));
+            for home in concentrator.directory.homes.clone() {
+                self.lines[home as usize].set_heard_at(None);
+            }
         }
     }
 

@@ -14,6 +14,8 @@ use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
 use nordlicht_scenario::{Action, DeviceEffect, Fault, Scenario};
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
+use crate::plan::Plan;
+
 /// A device that is readdressed goes round this many addresses.
 pub const ADDRESSES: u8 = 3;
 /// The low bits of a device's loopback address are its index. The two above them are 0 for concentrators.
@@ -81,6 +83,7 @@ pub struct Ports {
     shared: Vec<[Option<usize>; ADDRESSES as usize]>,
     /// Datagrams that found no socket.
     unsent: u64,
+    clears_marks: bool,
 }
 
 /// The buffers of [`Ports::receive`].
@@ -96,12 +99,8 @@ thread_local! {
 
 impl Ports {
     /// `groups` is 0 if each concentrator and device is to have its own loopback address.
-    pub fn open(
-        relays: &[SocketAddr],
-        concentrators: usize,
-        devices: u32,
-        groups: usize,
-    ) -> anyhow::Result<Self> {
+    pub fn open(plan: &Plan, concentrators: usize, devices: u32, groups: usize) -> anyhow::Result<Self> {
+        let relays = &plan.relays[..];
         let ip: IpAddr = match relays {
             [first, ..] if relays.iter().all(|relay| relay.ip().is_loopback()) => first.ip(),
             _ if relays.iter().any(SocketAddr::is_ipv6) => Ipv6Addr::UNSPECIFIED.into(),
@@ -121,6 +120,7 @@ impl Ports {
             per_port: devices.div_ceil(LOOPBACK_SOCKETS).max(1024),
             shared: vec![[None; ADDRESSES as usize]; groups],
             unsent: 0,
+            clears_marks: plan.scenario.fleet.clears_marks,
         };
         let no_socket = "cannot open the simulator's sockets; is the limit on open files high enough?";
         for concentrator in 0..if groups == 0 { 0 } else { concentrators } {
@@ -147,7 +147,7 @@ impl Ports {
         self.ports.push(Port {
             socket,
             batch: SendBatch::default(),
-            repeats: SendBatch::of_lower_effort(),
+            repeats: if self.clears_marks { SendBatch::default() } else { SendBatch::of_lower_effort() },
             addressee,
         });
         Ok(self.ports.len() - 1)

@@ -8,10 +8,9 @@ use nordlicht_device::Path;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Reading};
 
+use super::repeats::Sealed;
 use super::{Frame, Network, UP_BYTES};
 use crate::wheel::Wheel;
-
-type Sealed = [u8; Reading::LEN];
 
 /// A longer burst goes round a device's kept readings more than once.
 const MOST_KEPT: usize = 32;
@@ -159,12 +158,10 @@ impl Network {
             due.get(place + AHEAD).inspect(|later| self.up.replays.prefetch(later.way.home));
             let kept = std::mem::take(self.up.replays.kept(way.home));
             let concentrator = self.exchange.concentrators.get(usize::from(way.concentrator));
-            // The link has carried these readings before, so a real concentrator knows them for repeats, unless it has
-            // only just heard of the device.
-            let are_repeats = !way.news && concentrator.is_some_and(|it| it.faults.is_empty());
+            let is_undisturbed = !way.news && concentrator.is_some_and(|it| it.faults.is_empty());
             for frames in kept.burst(count as usize) {
-                if are_repeats {
-                    self.bundle_repeats(now_us, &way, frames);
+                if is_undisturbed {
+                    self.sort_readings(now_us, &way, frames);
                 } else {
                     frames.iter().for_each(|frame| self.pass_on(now_us, &way.with::<UP_BYTES>(frame)));
                 }

@@ -10,6 +10,7 @@ use super::concentrator::{Fate, Packet, Peer, fate};
 use super::inflow::Sent;
 use super::offered::is_for_gateway;
 use super::ports::Ports;
+use super::repeats::{Repeat, is_repeat};
 use super::replays::Replays;
 use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
 use crate::wheel::{TICK_US, Tick, Wheel};
@@ -19,6 +20,7 @@ pub struct Uplinks {
     wheel: Wheel<Frame<UP_BYTES>>,
     /// Those that are too long for it.
     batches: Wheel<Frame<LONGEST_FRAME>>,
+    pub(super) repeats: Wheel<Repeat>,
     pub replays: Replays,
     /// Room for the frames that have just come off the links.
     crossed: Vec<Frame<UP_BYTES>>,
@@ -36,6 +38,7 @@ impl Uplinks {
         Self {
             wheel,
             batches: Wheel::new(now_us),
+            repeats: Wheel::new(now_us),
             replays: Replays::new(now_us),
             crossed,
             scratch,
@@ -49,7 +52,7 @@ impl Uplinks {
     }
 
     pub(super) fn overflows(&self) -> u64 {
-        self.wheel.overflows + self.batches.overflows + self.replays.wheel.overflows
+        self.wheel.overflows + self.batches.overflows + self.repeats.overflows + self.replays.wheel.overflows
     }
 
     #[inline(always)]
@@ -78,7 +81,7 @@ impl Network {
         self.send_copies(sent_us, home, path, bytes, 1)
     }
 
-    /// [`Self::send_copies`] for a reading, which it seals with `key`.
+    /// [`Self::send`] for a reading, which it seals with `key`.
     #[inline(always)]
     pub fn send_reading(
         &mut self,
@@ -86,16 +89,15 @@ impl Network {
         home: u32,
         path: Path<'_>,
         (reading, key): (&Reading, &Key),
-        copies: u8,
     ) -> Option<u64> {
         if let Some(server) = self.lines[home as usize].gateway()
             && path.bundled
             && self.flows_in(home)
         {
             debug_assert_eq!(&self.up.servers[usize::from(server)], path.server);
-            return self.flow_in(sent_us, home, server, Sent::Reading(reading, key), copies);
+            return self.flow_in(sent_us, home, server, Sent::Reading(reading, key), 1);
         }
-        self.seal_and_send(sent_us, home, path, (*reading, key), copies)
+        self.seal_and_send(sent_us, home, path, (*reading, key))
     }
 
     #[inline(never)]
@@ -105,9 +107,8 @@ impl Network {
         home: u32,
         path: Path<'_>,
         (reading, key): (Reading, &Key),
-        copies: u8,
     ) -> Option<u64> {
-        self.send_copies(sent_us, home, path, &reading.seal(key), copies)
+        self.send(sent_us, home, path, &reading.seal(key))
     }
 
     /// Call it whenever a device may have changed the gateway that its readings go to.
@@ -137,12 +138,16 @@ impl Network {
         let concentrator = &mut self.exchange.concentrators[usize::from(line.concentrator)];
         let sweep_us = &mut self.exchange.sweep_us[usize::from(line.concentrator)];
         let link = concentrator.directory.link(home);
+        let way = Frame::through(home, line, server);
         self.trips.cross(
             line.link,
             &mut line.last_up,
             sent_us,
             #[inline(always)]
             |tick| {
+                if is_repeat(concentrator.newest(home), tick, sent) {
+                    return self.up.repeats.push(tick, Repeat::new(tick, &way, sent));
+                }
                 match sent {
                     Sent::Reading(reading, _) => concentrator.directory.learn_seat(home, reading.head.seat),
                     // All frames for gateways name their seat as a reading does.
@@ -214,6 +219,7 @@ impl Network {
                     concentrator: index,
                     address,
                     news: true,
+                    is_sorted: true,
                     copies,
                     ..Frame::new(home, &[])
                 };
@@ -234,7 +240,7 @@ impl Network {
             return Some((late_us, crossed.len()));
         }
         let Some((late_us, due)) = self.up.wheel.take(now_us, most) else {
-            return self.carry_replays(now_us, most);
+            return self.carry_repeats(now_us, most).or_else(|| self.carry_replays(now_us, most));
         };
         let mut crossed = std::mem::take(&mut self.up.crossed);
         due.clone_into(&mut crossed);

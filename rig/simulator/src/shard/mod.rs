@@ -4,6 +4,8 @@ mod boots;
 #[cfg(test)]
 mod count;
 mod faults;
+#[cfg(test)]
+mod link_tests;
 mod running;
 mod setup;
 #[cfg(test)]

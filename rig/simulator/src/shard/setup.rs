@@ -125,7 +125,7 @@ impl Shard {
         });
         let whole: Vec<_> = feeders.iter().map(|feeder| feeder.directory.clone()).collect();
         let groups = (&whole[..], directories);
-        let network = Network::open(built_us, lines, trips, groups, &plan.relays, sockets)?;
+        let network = Network::open(built_us, lines, trips, groups, &plan, sockets)?;
         let world = World {
             network,
             grid: TrueGrid::new(scenario, plan.endless),

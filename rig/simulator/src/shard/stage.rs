@@ -1,12 +1,13 @@
 //! A shard on a clock of the test's own, with one socket that plays a relay and a gateway.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use nordlicht_record::Part;
 use nordlicht_record::devices::Answer;
+use nordlicht_runtime::{DeviceSocket, RecvBatch};
 use nordlicht_scenario::{DeviceEffect, Scenario};
 use nordlicht_wire::*;
 
@@ -30,8 +31,10 @@ struct Feeder {
 }
 
 pub struct Stage {
-    shard: Shard,
-    socket: UdpSocket,
+    pub shard: Shard,
+    /// Its second part gets what is marked as of lower effort.
+    socket: DeviceSocket,
+    arrived: Option<RecvBatch>,
     signing: SigningKey,
     /// By device: its telemetry and control keys.
     keys: Vec<[Key; 2]>,
@@ -43,6 +46,8 @@ pub struct Stage {
     pub votes: Vec<(u64, Vec<u8>)>,
     /// The sum of the prints of the readings that have come, by the millisecond.
     pub prints: BTreeMap<u64, u32>,
+    /// If it is set: by feeder, seat and sample time, how often a single reading has come without the mark, and with it.
+    pub copies: Option<BTreeMap<(FeederId, u32, u64), [u32; 2]>>,
 }
 
 impl Stage {
@@ -51,9 +56,8 @@ impl Stage {
         TEST_US.set(Some(START_US));
         let text = format!("seed = 3\nduration_s = 60\n{CLUSTER}\n[fleet]\nregions = 1\n{fleet}");
         let scenario = Scenario::parse(&text, Path::new("stage.toml")).unwrap();
-        let (socket, signing) = (UdpSocket::bind("127.0.0.1:0").unwrap(), SigningKey::from_bytes(&[3; 32]));
-        socket.set_nonblocking(true).unwrap();
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 8 << 20).unwrap();
+        let socket = DeviceSocket::bind(([127, 0, 0, 1], 0).into()).unwrap().with_spare_part().unwrap();
+        let signing = SigningKey::from_bytes(&[3; 32]);
         let plan = Plan {
             feeders: scenario.fleet.feeder_ids().collect(),
             scenario,
@@ -63,7 +67,7 @@ impl Stage {
             max_threads: 1,
             spare_cores: Vec::new(),
             boots_per_s: None,
-            relays: vec![socket.local_addr().unwrap()],
+            relays: vec![socket.local_addr()],
             keys: Keys { masters: vec![[[1; 32], [2; 32]]], ..Keys::default() },
             flash: Default::default(),
             record: Some(Default::default()),
@@ -80,6 +84,7 @@ impl Stage {
         Self {
             shard,
             socket,
+            arrived: Some(RecvBatch::new(16)),
             signing,
             keys,
             feeders,
@@ -88,6 +93,7 @@ impl Stage {
             summons: Summons { quota: Vote::RESTING_QUOTA, estimate_mhz: 50_000 },
             votes: Vec::new(),
             prints: BTreeMap::new(),
+            copies: None,
         }
     }
 
@@ -125,23 +131,31 @@ impl Stage {
     /// Says whether anything came.
     #[inline(never)]
     fn receive(&mut self) -> bool {
-        let (mut buffer, mut has_come) = ([0; MAX_DATAGRAM], false);
-        while let Ok((len, from)) = self.socket.recv_from(&mut buffer) {
-            has_come = true;
-            for (kind, frame) in frames(&buffer[..len]).flatten() {
-                match kind {
-                    Kind::Hello => self.welcome(frame, from),
-                    Kind::Reading | Kind::Batch => self.take_readings(kind, frame),
-                    Kind::Vote => self.votes.push((self.now_us, frame.to_vec())),
-                    _ => {}
+        let (mut arrived, mut has_come) = (self.arrived.take().unwrap(), false);
+        for part in 0..2 {
+            self.socket.recv_part(part, &mut arrived);
+            has_come |= !arrived.is_empty();
+            for (from, datagram) in arrived.iter() {
+                for (kind, frame) in frames(datagram).flatten() {
+                    match kind {
+                        Kind::Hello => self.welcome(frame, from),
+                        Kind::Reading | Kind::Batch => self.take_readings(kind, frame, part),
+                        Kind::Vote => self.votes.push((self.now_us, frame.to_vec())),
+                        _ => {}
+                    }
                 }
             }
         }
+        self.arrived = Some(arrived);
         has_come
     }
 
-    fn take_readings(&mut self, kind: Kind, frame: &[u8]) {
+    fn take_readings(&mut self, kind: Kind, frame: &[u8], part: usize) {
         let seat = kind.seat(frame).unwrap();
+        if let (Some(copies), Kind::Reading) = (&mut self.copies, kind) {
+            let time_ms = Reading::head_of(frame.as_array().unwrap()).time_ms;
+            copies.entry((seat.feeder, seat.index, time_ms)).or_default()[part] += 1;
+        }
         let key = &self.keys[self.shard.plan.scenario.fleet.device(seat) as usize][0];
         let take = |reading: Reading| {
             let prints = self.prints.entry(self.now_us).or_default();
@@ -158,7 +172,7 @@ impl Stage {
         let device = Hello::peek(frame).unwrap().device;
         let (key, seat) = (self.keys[device as usize][1], self.shard.plan.scenario.fleet.seat(device));
         let (Hello { boot, counter, bundled, .. }, own) =
-            (Hello::open(frame, &key).unwrap(), [self.socket.local_addr().unwrap(); 2]);
+            (Hello::open(frame, &key).unwrap(), [self.socket.local_addr(); 2]);
         if bundled {
             self.feeders[usize::from(seat.feeder)].concentrator = Some(from);
         }
@@ -175,7 +189,7 @@ impl Stage {
             version: 1,
             place: Some(place),
         };
-        self.socket.send_to(&welcome.seal(&key, self.now_us.into()), from).unwrap();
+        assert!(self.socket.send_to(from, &welcome.seal(&key, self.now_us.into())));
     }
 
     /// Commands go to all feeders every 320 ms. Each gets its acks every 800 ms.
@@ -202,7 +216,7 @@ impl Stage {
             self.feeders
                 .iter()
                 .filter_map(|feeder| feeder.concentrator)
-                .for_each(|to| drop(self.socket.send_to(command, to)));
+                .for_each(|to| assert!(self.socket.send_to(to, command)));
         }
         for (_, feeder) in
             (0..).zip(&mut self.feeders).filter(|(number, _)| (ms + 37 * number).is_multiple_of(800))
@@ -224,7 +238,7 @@ impl Stage {
             let key = |ack: &Ack| &self.keys[self.shard.plan.scenario.fleet.device(ack.seat) as usize][0];
             for some in acks.chunks(MAX_DATAGRAM / Ack::LEN) {
                 let datagram = Vec::from_iter(some.iter().flat_map(|ack| ack.seal(key(ack), ms)));
-                self.socket.send_to(&datagram, feeder.concentrator.unwrap()).unwrap();
+                assert!(self.socket.send_to(feeder.concentrator.unwrap(), &datagram));
             }
         }
     }
