@@ -135,7 +135,7 @@ fn report_plainly(
                 .sequels
                 .extend(visits.iter().filter(|visit| visit.index == index).copied().map(Sequel::Plan));
         } else if next_us <= round.now_us {
-            round.behind.push(index);
+            round.behind.all.push(index);
         }
     }
     if let Some(recorder) = recorder {

@@ -9,6 +9,7 @@ use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 
 use super::{Home, World, acks, obeying, reporting};
 use crate::network::{Commands, Line};
+use crate::wheel::{TICK_US, tick_after};
 
 /// The homes of a round fit the first-level cache.
 pub const ROUND: usize = 32;
@@ -76,6 +77,13 @@ impl Visit {
     pub fn new(index: u32, at_us: u64, late_us: u64) -> Self {
         Self { index, at_us, late_us }
     }
+
+    /// For a sample that was due during a nap. It counts as `late_us` late, or less if that would be after `now_us`.
+    #[inline(always)]
+    pub fn after_nap(index: u32, due_us: u64, (now_us, late_us): (u64, u64)) -> Self {
+        let at_us = now_us.min(due_us + late_us);
+        Self::new(index, at_us, at_us - due_us)
+    }
 }
 
 /// What the visits of a round share.
@@ -84,8 +92,15 @@ pub struct Round<'a> {
     pub now_us: u64,
     /// The homes to fetch meanwhile.
     pub next: &'a [u32],
-    /// It gets those that nap again through a sample that is already due.
-    pub behind: &'a mut Vec<u32>,
+    pub behind: &'a mut Behind,
+}
+
+/// The homes whose next samples were already due when a round had made up for their naps.
+#[derive(Default)]
+pub struct Behind {
+    pub all: Vec<u32>,
+    /// Those of them that are not quiet. They nap only until their sweep has ended.
+    pub restless: Vec<u32>,
 }
 
 impl Round<'_> {
@@ -102,10 +117,12 @@ impl Round<'_> {
         let due_us = home.set_alarm(world, index, at_us);
         if due_us <= self.now_us {
             // A sweep that makes up for a nap also takes the next sample, which an alarm would keep out of its bundle.
-            if at_us < self.now_us && !world.network.naps.has(index) && world.network.nap(index, due_us) {
+            let is_passed = at_us < self.now_us && tick_after(due_us) <= self.now_us / TICK_US;
+            if is_passed && !world.network.naps.has(index) && world.network.nap(index, due_us) {
                 home.household.alarm = home.household.alarm.wrapping_add(1);
+                self.behind.restless.push(index);
             }
-            self.behind.push(index);
+            self.behind.all.push(index);
         }
     }
 }

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 
 use nordlicht_device::{Chores, DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Outcome, Sample};
-use nordlicht_wire::{Command, Key, Kind, Reading, Values};
+use nordlicht_wire::{Command, Key, Reading, Values};
 
 use super::round::{Round, Visit};
 use super::{Home, Household, WINDOW_US, World, misbehave};
 use crate::grid::Shown;
-use crate::network::fault;
+use crate::network::{fault, is_for_gateway};
 use crate::status::Work;
 
 /// A device that is later than this skips the windows that it has missed, or a stall would never end.
@@ -116,6 +116,14 @@ impl<'a> Sampling<'a> {
         Self { world, household, index, times, true_power_w: 0, must_move: false, fresh: None }
     }
 
+    /// For a frame that waits for no bundle. It is late if what the device has heard in a nap has made it speak up.
+    fn count_lag(&mut self) {
+        let Times { now_us, at_us, due_us } = self.times;
+        if at_us < now_us {
+            self.world.late(Work::FramesUp, now_us - due_us, 1);
+        }
+    }
+
     #[inline(always)]
     fn record(&mut self, reading: &Reading, arrives_us: Option<u64>) {
         let honest =
@@ -167,12 +175,9 @@ impl Host for Sampling<'_> {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
-        let (index, Times { now_us, at_us, due_us }) = (self.index, self.times);
-        if at_us < now_us
-            && (!path.bundled || [Kind::Hello as u8, Kind::Vote as u8].contains(&(frame[0] & 0xF0)))
-        {
-            // Something that it heard in its nap has made it speak up.
-            self.world.late(Work::FramesUp, now_us - due_us, 1);
+        let (index, due_us) = (self.index, self.times.due_us);
+        if !(path.bundled && is_for_gateway(frame[0])) {
+            self.count_lag();
         }
         if self.world.network.lines[index as usize].faults & fault::GARBLE == 0 {
             self.world.network.send(due_us, index, path, frame);
@@ -188,6 +193,9 @@ impl Host for Sampling<'_> {
     #[inline(always)]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
         let (index, due_us) = (self.index, self.times.due_us);
+        if !path.bundled {
+            self.count_lag();
+        }
         let fresh = self.fresh.take_if(|it| it.head.time_ms == reading.head.time_ms).is_some();
         let faults = self.world.network.lines[index as usize].faults;
         // An invalid reading goes out as it is, to be refused.

@@ -4,7 +4,7 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
-use super::round::{Few, Homes, ROUND, Round, Visit};
+use super::round::{Behind, Few, Homes, ROUND, Round, Visit};
 use super::{Home, Household, World, acks, obeying};
 use crate::clock::true_monotonic_us;
 use crate::network::{Commands, ESTIMATE_STEP_MHZ, fault};
@@ -37,13 +37,13 @@ pub fn hear_alarms(
             }
         }
         // One that naps from now on is left to its sweep.
-        let (next, behind) = (&indices(alarms.get(end..).unwrap_or_default()), &mut Vec::new());
+        let (next, behind) = (&indices(alarms.get(end..).unwrap_or_default()), &mut Behind::default());
         Round { now_us, next, behind }.play(&mut homes, world, known, &visits);
     }
 }
 
-/// Takes the samples that were due during naps, and whose readings can have reached their concentrator by `now_us`. Each
-/// counts as `late_us` late, or less if that would be after `now_us`.
+/// Takes the samples that were due during naps, and whose readings can have reached their concentrator by `now_us`.
+/// The sweep is `late_us` late.
 #[inline(never)]
 pub fn end_naps(
     homes: &mut [Home],
@@ -52,7 +52,7 @@ pub fn end_naps(
     napping: &[u32],
     (now_us, late_us): (u64, u64),
 ) {
-    let (mut homes, mut behind) = (Homes::all(homes), Vec::new());
+    let (mut homes, mut behind) = (Homes::all(homes), Behind::default());
     fetch_first(&mut homes, world, &napping[..napping.len().min(ROUND)]);
     napping.iter().take(ROUND).for_each(|&index| world.network.fetch_letter(index));
     let (mut napping, mut again) = (napping, Vec::new());
@@ -60,19 +60,24 @@ pub fn end_naps(
         let (some, rest) = napping.split_at(napping.len().min(ROUND));
         let mut visits = Few::new();
         world.network.end_naps(some, now_us / TICK_US, |index, due_us| {
-            let at_us = now_us.min(due_us + late_us);
-            visits.push(Visit::new(index, at_us, at_us - due_us));
+            visits.push(Visit::after_nap(index, due_us, (now_us, late_us)));
         });
         let next = &rest[..rest.len().min(ROUND)];
         Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &visits);
         napping = rest;
         if napping.is_empty() {
-            again = std::mem::take(&mut behind);
+            again = std::mem::take(&mut behind.all);
             again.sort_unstable();
             napping = &again;
         }
     }
     drop(again);
+    // Their readings can't be in this bundle. But a hello, or a retry past the concentrator, must not wait for the next.
+    behind.restless.sort_unstable();
+    behind.restless.dedup();
+    for some in behind.restless.chunks(ROUND) {
+        take_due_samples(homes.borrow(), world, known, some, (now_us, late_us));
+    }
 }
 
 /// Does some `work` for the homes that `entries` name, once each has caught up with the `clock`. `fetch` starts to
@@ -108,22 +113,33 @@ pub fn visit_all<T>(
 #[inline(never)]
 fn catch_up(mut homes: Homes, world: &mut World, known: &Commands, indices: &[u32], now_us: u64) {
     indices.iter().for_each(|&index| world.network.fetch_letter(index));
+    take_due_samples(homes.borrow(), world, known, indices, (now_us, 0));
+    let visits = Few::from_iter(indices.iter().map(|&index| Visit::new(index, now_us, 0)));
+    obeying::read_commands(homes.borrow(), world, known, &visits);
+    acks::read(homes, world, &visits);
+}
+
+/// As [`end_naps`], for a round of homes and all of their samples that are due by `now_us`.
+fn take_due_samples(
+    mut homes: Homes,
+    world: &mut World,
+    known: &Commands,
+    indices: &[u32],
+    (now_us, late_us): (u64, u64),
+) {
     loop {
         let mut visits = Few::new();
         for &index in indices {
             if let Some(due_us) = world.network.nap_over(index, now_us) {
                 world.network.naps.end(index);
-                visits.push(Visit::new(index, due_us, 0));
+                visits.push(Visit::after_nap(index, due_us, (now_us, late_us)));
             }
         }
         if visits.is_empty() {
             break;
         }
-        Round { now_us, next: &[], behind: &mut Vec::new() }.play(&mut homes, world, known, &visits);
+        Round { now_us, next: &[], behind: &mut Behind::default() }.play(&mut homes, world, known, &visits);
     }
-    let visits = Few::from_iter(indices.iter().map(|&index| Visit::new(index, now_us, 0)));
-    obeying::read_commands(homes.borrow(), world, known, &visits);
-    acks::read(homes, world, &visits);
 }
 
 fn fetch_first(homes: &mut Homes, world: &World, indices: &[u32]) {

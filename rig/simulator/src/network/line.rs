@@ -135,6 +135,12 @@ impl Trips {
         Self { rng, links, least, duplicate: share(duplicate), reorder: share(reorder) }
     }
 
+    /// Gives every link this delay, without jitter or loss.
+    #[cfg(test)]
+    pub fn delay_all(&mut self, us: u32) {
+        (self.links, self.least) = ([(0, us, 0); 4], [(u64::from(us) / TICK_US) as u8; 4]);
+    }
+
     /// The whole ticks that any trip takes at least.
     #[inline(always)]
     pub fn least(&self, link: Link) -> Tick {

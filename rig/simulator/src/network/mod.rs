@@ -22,7 +22,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use nordlicht_wire::{Ack, Hello, Welcome};
-pub use offered::Offered;
+pub use offered::{Offered, is_for_gateway};
 
 pub use self::commands::{CommandId, Commands, Received, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};

@@ -21,7 +21,7 @@ impl Offered {
 }
 
 #[inline]
-pub(super) fn is_for_gateway(first_byte: u8) -> bool {
+pub fn is_for_gateway(first_byte: u8) -> bool {
     [Kind::Reading as u8, Kind::LiveBatch as u8, Kind::Batch as u8, Kind::Headroom as u8, Kind::Join as u8]
         .contains(&(first_byte & 0xF0))
 }

@@ -42,8 +42,11 @@ pub struct Stage {
     now_us: u64,
     /// What commands ask from now on.
     pub response: i16,
+    pub command_every_ms: u64,
     pub summons: Summons,
     pub votes: Vec<(u64, Vec<u8>)>,
+    /// When each hello came, and from whom.
+    pub hellos: Vec<(u64, DeviceId)>,
     /// The sum of the prints of the readings that have come, by the millisecond.
     pub prints: BTreeMap<u64, u32>,
     /// If it is set: by feeder, seat and sample time, how often a single reading has come without the mark, and with it.
@@ -90,8 +93,10 @@ impl Stage {
             feeders,
             now_us: START_US,
             response: 0,
+            command_every_ms: 320,
             summons: Summons { quota: Vote::RESTING_QUOTA, estimate_mhz: 50_000 },
             votes: Vec::new(),
+            hellos: Vec::new(),
             prints: BTreeMap::new(),
             copies: None,
         }
@@ -170,6 +175,7 @@ impl Stage {
 
     fn welcome(&mut self, frame: &[u8], from: SocketAddr) {
         let device = Hello::peek(frame).unwrap().device;
+        self.hellos.push((self.now_us, device));
         let (key, seat) = (self.keys[device as usize][1], self.shard.plan.scenario.fleet.seat(device));
         let (Hello { boot, counter, bundled, .. }, own) =
             (Hello::open(frame, &key).unwrap(), [self.socket.local_addr(); 2]);
@@ -192,11 +198,11 @@ impl Stage {
         assert!(self.socket.send_to(from, &welcome.seal(&key, self.now_us.into())));
     }
 
-    /// Commands go to all feeders every 320 ms. Each gets its acks every 800 ms.
+    /// Commands go to all feeders. Each gets its acks every 800 ms.
     #[inline(never)]
     fn send(&mut self) {
         let ms = self.now_us / 1000;
-        if ms.is_multiple_of(320) {
+        if ms.is_multiple_of(self.command_every_ms) {
             let head = CommandHead {
                 last_feeder: u16::MAX,
                 fence: Fence { epoch: Epoch(1), seq: ms },
