@@ -76,6 +76,10 @@ impl Host for Hearing<'_> {
 
     #[inline(always)]
     fn note(&mut self, event: Event) {
+        #[cfg(test)]
+        if let Event::Ignored(nordlicht_device::Ignored::Superseded) = event {
+            self.world.network.superseded.push((self.index, self.now_us));
+        }
         if let Event::Applied(order) = event {
             self.applied = Some(Acting::of(&order));
         }

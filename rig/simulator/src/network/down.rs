@@ -8,7 +8,9 @@ use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
 use super::stamps::Delivery;
-use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Naps, Network, Trips, fault};
+use super::{
+    ACK_BYTES, Arrival, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Naps, Network, Trips, fault,
+};
 use crate::wheel::Wheel;
 
 /// A napping voter gets a command on the real clock if its estimate is further than this from that of the last such.
@@ -70,7 +72,7 @@ impl Downlinks {
             &mut line.last_down,
             sent_us,
             #[inline(always)]
-            |tick| match kind {
+            |Arrival { tick, .. }| match kind {
                 Kind::Ack
                     if let Some(ack) = saved
                         && letters.put(home, &mut line.mailbox, tick, ack) => {}
@@ -166,8 +168,9 @@ impl Wave {
                 &mut line.last_down,
                 sent_us + FAN_OUT_US * u64::from(place),
                 #[inline(always)]
-                |tick| {
-                    if !(waits && filling.put(link, tick)) {
+                |Arrival { tick, is_held }| {
+                    // A device gets the commands that wait in the order of their fan-outs, and each only once.
+                    if !(waits && !is_held && filling.put(link, tick)) {
                         std::hint::cold_path();
                         on_real_clock.push(tick, (home, id));
                     }
@@ -226,8 +229,8 @@ impl Network {
                     match id {
                         Some(_) if !line.takes_commands() || group.is_some() && !line.greeted_directly => {}
                         Some(id) => {
-                            trips.cross(line.link, &mut line.last_down, now_us, |tick| {
-                                down.commands.push(tick, (home, id))
+                            trips.cross(line.link, &mut line.last_down, now_us, |arrival| {
+                                down.commands.push(arrival.tick, (home, id))
                             });
                         }
                         None if kind != Kind::Command => {
@@ -251,7 +254,6 @@ impl Network {
     /// Each is worked out at once, with the time at which its turn would come for each device. With `is_watched`,
     /// somebody sees at once what devices do with their commands.
     pub fn fan_out(&mut self, now_us: u64, mut most: usize, is_watched: bool, down: &mut Downlinks) -> bool {
-        let may_wait = !is_watched && self.trips.is_orderly();
         for (index, concentrator) in (0..).zip(&mut self.exchange.concentrators) {
             if concentrator.queued.is_empty()
                 || concentrator.busy_until_us > now_us
@@ -286,7 +288,7 @@ impl Network {
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
-            let wave = Wave { id, first_home: homes.start, sent_us, summons, is_news, may_wait };
+            let wave = Wave { id, first_home: homes.start, sent_us, summons, is_news, may_wait: !is_watched };
             wave.spread(lines, &down.places, &mut self.trips, &self.naps, &mut delivery, &mut down.commands);
             self.stamps.add(index, delivery);
         }

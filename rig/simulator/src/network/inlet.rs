@@ -12,7 +12,7 @@ use nordlicht_wire::Key;
 use super::bundling::leaves_us;
 use super::inflow::{Lane, Sent};
 use super::repeats::Repeat;
-use super::{Directory, Frame, Letters, Line, Naps, Network, Trips};
+use super::{Arrival, Directory, Frame, Letters, Line, Naps, Network, Trips};
 use crate::home::ROUND;
 use crate::wheel::{TICK_US, Tick, Wheel, tick_after};
 
@@ -163,7 +163,7 @@ fn cross_all(
             &mut line.last_up,
             sample.scheduled_us,
             #[inline(always)]
-            |tick| {
+            |Arrival { tick, .. }| {
                 let newest = &mut newest[(*device - first_home) as usize];
                 let is_repeat = newest.has_come(Mono(tick * TICK_US), reading.head.time_ms);
                 if arrives == NEVER && !is_repeat {

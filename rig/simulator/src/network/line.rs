@@ -116,29 +116,66 @@ impl Line {
     }
 }
 
-/// Draws the fate of each frame.
+/// One copy of a frame at the end of its link.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub tick: Tick,
+    /// Later frames may overtake it.
+    pub is_held: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Odds {
+    /// These two are shares of 2^32: of the copies that are lost, and of the frames that are lost, doubled or held.
+    loss: u64,
+    mishap: u64,
+    least_us: u32,
+    jitter_us: u32,
+}
+
+impl Odds {
+    /// By the high half of a draw.
+    #[inline(always)]
+    fn delay_us(&self, random: u64) -> u64 {
+        u64::from(self.least_us) + (((random >> 32) * u64::from(self.jitter_us)) >> 32)
+    }
+}
+
+/// Draws the fate of each frame. One draw decides that of a frame without a mishap, however untidy the links are.
 pub struct Trips {
     rng: Rng,
-    /// By link: its loss, its least delay and its jitter.
-    links: [(u32, u32, u32); 4],
+    /// By link.
+    odds: [Odds; 4],
     least: [u8; 4],
-    /// These two, and a loss, are shares of 2^32.
+    /// These three are shares of 2^32: of the frames that are doubled, that are held, and that are either.
     duplicate: u64,
     reorder: u64,
+    untidy: u64,
+    /// Links that may double or hold frames deliver each one a tick later than drawn.
+    later: Tick,
 }
 
 impl Trips {
     pub fn new(rng: Rng, duplicate: f64, reorder: f64) -> Self {
         let share = |share: f64| (share * 2f64.powi(32)) as u64;
-        let links = Link::ALL.map(|link| (share(link.loss()) as u32, link.delay_us(), link.jitter_us()));
-        let least = links.map(|(_, least_us, _)| (u64::from(least_us) / TICK_US) as u8);
-        Self { rng, links, least, duplicate: share(duplicate), reorder: share(reorder) }
+        let either = |a: f64, b: f64| a + (1.0 - a) * b;
+        let untidy = either(duplicate, reorder);
+        let odds = Link::ALL.map(|link| Odds {
+            loss: share(link.loss()),
+            mishap: share(either(untidy, link.loss())),
+            least_us: link.delay_us(),
+            jitter_us: link.jitter_us(),
+        });
+        let least = odds.map(|odds| (u64::from(odds.least_us) / TICK_US) as u8);
+        let [duplicate, reorder, untidy] = [duplicate, reorder, untidy].map(share);
+        Self { rng, odds, least, duplicate, reorder, untidy, later: (untidy > 0).into() }
     }
 
     /// Gives every link this delay, without jitter or loss.
     #[cfg(test)]
     pub fn delay_all(&mut self, us: u32) {
-        (self.links, self.least) = ([(0, us, 0); 4], [(u64::from(us) / TICK_US) as u8; 4]);
+        self.odds = [Odds { loss: 0, mishap: self.untidy, least_us: us, jitter_us: 0 }; 4];
+        self.least = [(u64::from(us) / TICK_US) as u8; 4];
     }
 
     /// The whole ticks that any trip takes at least.
@@ -147,18 +184,10 @@ impl Trips {
         self.least[link as usize].into()
     }
 
-    /// Whether each frame arrives at most once, and none overtakes another.
-    #[inline(always)]
-    pub fn is_orderly(&self) -> bool {
-        self.duplicate | self.reorder == 0
-    }
-
-    /// The delay of one trip, or `None` if the frame is lost.
-    #[inline(always)]
+    /// The delay of one copy, or `None` if that is lost.
     pub fn delay_us(&mut self, link: Link) -> Option<u64> {
-        let (random, (loss, least_us, jitter_us)) = (self.rng.u64(..), self.links[link as usize]);
-        (random as u32 >= loss)
-            .then_some(u64::from(least_us) + (((random >> 32) * u64::from(jitter_us)) >> 32))
+        let (random, odds) = (self.rng.u64(..), &self.odds[link as usize]);
+        (u64::from(random as u32) >= odds.loss).then(|| odds.delay_us(random))
     }
 
     /// Sends a frame across, and calls `arrive` for each copy that will get there. `last` is the line's
@@ -169,45 +198,53 @@ impl Trips {
         link: Link,
         last: &mut u32,
         sent_us: u64,
-        mut arrive: impl FnMut(Tick),
+        mut arrive: impl FnMut(Arrival),
     ) -> Option<u64> {
-        if self.is_orderly() {
-            let (tick, arrives_us) = self.queue(link, last, sent_us)?;
-            arrive(tick);
+        let (random, odds) = (self.rng.u64(..), &self.odds[link as usize]);
+        if u64::from(random as u32) >= odds.mishap {
+            let (tick, arrives_us) = queue(last, sent_us + odds.delay_us(random));
+            arrive(Arrival { tick: tick + self.later, is_held: false });
             return Some(arrives_us);
         }
         std::hint::cold_path();
-        let ((first, arrives_us), second) = self.queue_disorderly(link, last, sent_us)?;
-        for tick in [Some(first), second].into_iter().flatten() {
-            arrive(tick);
+        let ((first, arrives_us), second) =
+            self.cross_with_mishap(link, last, sent_us, (random as u32).into())?;
+        for arrival in [Some(first), second].into_iter().flatten() {
+            arrive(arrival);
         }
         Some(arrives_us)
     }
 
-    #[inline(always)]
-    fn queue(&mut self, link: Link, last: &mut u32, sent_us: u64) -> Option<(Tick, u64)> {
-        let drawn_us = sent_us + self.delay_us(link)?;
-        let queued = last.wrapping_sub(tick_after(drawn_us) as u32).cast_signed().max(0) as u64;
-        let tick = tick_after(drawn_us) + queued;
-        *last = tick as u32;
-        Some((tick, drawn_us + queued * TICK_US))
-    }
-
-    /// As [`Self::queue`], with the tick of a second copy if there is one.
+    /// The first copy with its time, and a second one. `mishap` is drawn evenly from below [`Odds::mishap`].
     #[cold]
-    fn queue_disorderly(
+    fn cross_with_mishap(
         &mut self,
         link: Link,
         last: &mut u32,
         sent_us: u64,
-    ) -> Option<((Tick, u64), Option<Tick>)> {
-        let copies = 1 + u8::from(u64::from(self.rng.u32(..)) < self.duplicate);
-        let held_us = u64::from(u64::from(self.rng.u32(..)) < self.reorder) * u64::from(Fleet::REORDER_US);
-        let queued = (0..copies).filter_map(|_| self.queue(link, last, sent_us));
-        let mut held =
-            queued.map(|(tick, arrives_us)| (tick + tick_after(held_us).max(1), arrives_us + held_us));
-        Some((held.next()?, held.next().map(|(tick, _)| tick)))
+        mishap: u64,
+    ) -> Option<((Arrival, u64), Option<Arrival>)> {
+        // Any other is a frame that is sent once, and lost.
+        (mishap < self.untidy).then_some(())?;
+        let is_doubled = mishap < self.duplicate;
+        let is_held = !is_doubled || u64::from(self.rng.u32(..)) < self.reorder;
+        let held_us = u64::from(is_held) * u64::from(Fleet::REORDER_US);
+        let later = tick_after(held_us).max(self.later);
+        let mut copies = (0..1 + u8::from(is_doubled)).filter_map(|_| {
+            let (tick, arrives_us) = queue(last, sent_us + self.delay_us(link)?);
+            Some((Arrival { tick: tick + later, is_held }, arrives_us + held_us))
+        });
+        Some((copies.next()?, copies.next().map(|(arrival, _)| arrival)))
     }
+}
+
+/// The tick and the time at which a copy arrives that stays behind the `last` one.
+#[inline(always)]
+fn queue(last: &mut u32, drawn_us: u64) -> (Tick, u64) {
+    let queued = last.wrapping_sub(tick_after(drawn_us) as u32).cast_signed().max(0) as u64;
+    let tick = tick_after(drawn_us) + queued;
+    *last = tick as u32;
+    (tick, drawn_us + queued * TICK_US)
 }
 
 #[cfg(test)]
@@ -219,7 +256,7 @@ mod tests {
         let (mut trips, mut last, mut all) =
             (Trips::new(Rng::with_seed(3), duplicate, reorder), 0, Vec::new());
         for sent_us in (1..=100_000).map(|frame| frame * gap_us) {
-            trips.cross(link, &mut last, sent_us, |tick| all.push((sent_us, tick)));
+            trips.cross(link, &mut last, sent_us, |arrival| all.push((sent_us, arrival.tick)));
         }
         all
     }
@@ -233,6 +270,29 @@ mod tests {
             assert_eq!(delays().max().unwrap(), u64::from(link.delay_us() + link.jitter_us()));
             let expected = link.loss() * 1e5;
             assert!((1e5 - all.len() as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{link:?}");
+        }
+    }
+
+    #[test]
+    fn frames_are_doubled_held_and_lost_independently() {
+        let (duplicate, reorder, loss) = (0.2, 0.3, Link::Mobile.loss());
+        let (mut trips, mut last, mut counts) =
+            (Trips::new(Rng::with_seed(3), duplicate, reorder), 0, [0.0; 5]);
+        for sent_us in (1..=1_000_000).map(|frame| frame * 200_000) {
+            let (mut copies, mut is_held) = (0, false);
+            trips.cross(Link::Mobile, &mut last, sent_us, |arrival| {
+                let held_us = if arrival.is_held { 15_000 } else { TICK_US };
+                assert!((24_000..=40_000).contains(&(arrival.tick * TICK_US - sent_us - held_us)));
+                (copies, is_held) = (copies + 1, arrival.is_held);
+            });
+            counts[copies + 2 * usize::from(is_held)] += 1.0;
+        }
+        let (none, two) =
+            ((1.0 - duplicate) * loss + duplicate * loss * loss, duplicate * (1.0 - loss) * (1.0 - loss));
+        let one = 1.0 - none - two;
+        let shares = [none, one * (1.0 - reorder), two * (1.0 - reorder), one * reorder, two * reorder];
+        for (count, expected) in counts.into_iter().zip(shares.map(|share| share * 1e6)) {
+            assert!((count - expected).abs() <= 4.0 * expected.sqrt(), "{count} against {expected}");
         }
     }
 

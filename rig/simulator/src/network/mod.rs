@@ -30,7 +30,7 @@ pub use self::directory::Directory;
 use self::down::Links;
 pub use self::down::{Downlinks, ESTIMATE_STEP_MHZ};
 pub use self::inlet::Way;
-pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
+pub use self::line::{Arrival, Line, NO_CONCENTRATOR, Trips, fault};
 pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
@@ -147,6 +147,9 @@ pub struct Network {
     pub up: Uplinks,
     pub exchange: Exchange,
     ports: Ports,
+    /// The homes whose fences have refused a command, and when.
+    #[cfg(test)]
+    pub superseded: Vec<(u32, u64)>,
 }
 
 impl Network {
@@ -195,6 +198,8 @@ impl Network {
             up: Uplinks::new(now_us, devices as usize),
             exchange,
             ports,
+            #[cfg(test)]
+            superseded: Vec::new(),
         })
     }
 

@@ -144,8 +144,9 @@ impl Network {
     pub fn send_replays(&mut self, sent_us: u64, home: u32, path: Path<'_>, count: usize) {
         let Some(way) = self.way_of_readings(home, path) else { return };
         let (line, burst) = (&mut self.lines[home as usize], Burst { way, count: count as u32 });
-        self.trips
-            .cross(line.link, &mut line.last_up, sent_us, |tick| self.up.replays.wheel.push(tick, burst));
+        self.trips.cross(line.link, &mut line.last_up, sent_us, |arrival| {
+            self.up.replays.wheel.push(arrival.tick, burst)
+        });
     }
 
     /// Takes bursts of up to `most` frames off their wheel. Returns how late they were, and how many frames they had.

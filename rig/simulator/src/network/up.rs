@@ -12,7 +12,7 @@ use super::offered::is_for_gateway;
 use super::ports::Ports;
 use super::repeats::{Repeat, is_repeat};
 use super::replays::Replays;
-use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
+use super::{Arrival, Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
 use crate::wheel::{TICK_US, Tick, Wheel};
 
 pub struct Uplinks {
@@ -144,7 +144,7 @@ impl Network {
             &mut line.last_up,
             sent_us,
             #[inline(always)]
-            |tick| {
+            |Arrival { tick, .. }| {
                 if is_repeat(concentrator.newest(home), tick, sent) {
                     return self.up.repeats.push(tick, Repeat::new(tick, &way, sent));
                 }
@@ -188,7 +188,8 @@ impl Network {
         let concentrator = if path.bundled { line.concentrator } else { NO_CONCENTRATOR };
         let (address, news) = (line.address, !line.is_heard());
         let way = Frame { server, concentrator, address, news, copies, ..Frame::new(home, &[]) };
-        self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| self.up.push(tick, &way, bytes))
+        self.trips
+            .cross(line.link, &mut line.last_up, sent_us, |arrival| self.up.push(arrival.tick, &way, bytes))
     }
 
     /// Where a device's readings go on the wheel, unless its link is cut.
