@@ -30,7 +30,7 @@ pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::SplitBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
-pub use self::round::{Few, ROUND};
+pub use self::round::ROUND;
 pub use self::waking::{end_naps, hear_alarms, visit_all};
 use crate::grid::TrueGrid;
 use crate::network::{NO_CONCENTRATOR, Network, Verifier, fault};

@@ -60,14 +60,14 @@ fn doubled_and_held_commands_among_stamped_ones_give_the_record_of_commands_on_t
         let mut stage = Stage::new(
             "devices = 200\nfeeders = 2\nlinks = \"ideal\"\n[[grid]]\nat = 0.3\nuntil = 1.0\nhz = 49.5",
         );
-        stage.shard.world.grid.has_island = is_watched;
         stage.run_ms(2500);
         stage.start();
         // Only fan-outs draw from these, so the order of visits doesn't change which commands are hit.
         let mut untidy = Trips::new(fastrand::Rng::with_seed(5), 0.1, 0.1);
         stage.command_every_ms = 10;
         for ms in 0..1500 {
-            stage.response = if (330..1030).contains(&ms) { 500 + ms / 3 } else { 0 };
+            // It ends with the event, since a sample and a command of the same microsecond may come in either order.
+            stage.response = if (330..980).contains(&ms) { 500 + ms / 3 } else { 0 };
             stage.run_ms(1);
             let (network, down) = (&mut stage.shard.world.network, &mut stage.shard.down);
             network.receive(true_monotonic_us, down);
