@@ -66,7 +66,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (990)
+## Fixed or closed (991)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -1057,4 +1057,5 @@
 - [woken-aggregator-shows-old-command](bugs/woken-aggregator-shows-old-command.md): an aggregator was paused for 7 s, and all controllers died one second in.
 - [wrong-unit-curtails-feeder](bugs/wrong-unit-curtails-feeder.md): It came with the fix of lowered-limit-hides-large-device.
 - [xdp-sends-no-checksum](bugs/xdp-sends-no-checksum.md): Cause: datagrams that left through AF_XDP had a UDP checksum of 0, as IPv4 allows.
+- [xdp-wait-uses-up-locked-memory](bugs/xdp-wait-uses-up-locked-memory.md): A node that waited for its AF_XDP queue, as after a restart, could fail with "it must be allowed to lock 1 MB of memory for each queue", though it was allowed …
 - [young-cluster-believes-wall-clocks](bugs/young-cluster-believes-wall-clocks.md): a new cluster acked its first readings and lost power.

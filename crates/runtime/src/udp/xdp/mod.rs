@@ -10,7 +10,6 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use anyhow::{Context, Result, bail};
 use nix::ifaddrs::getifaddrs;
@@ -27,8 +26,6 @@ use super::sys::Run;
 const HEADERS: usize = EthHdr::LEN + Ipv4Hdr::LEN + UdpHdr::LEN;
 /// A router's replacement is followed within a small part of a command's hold.
 const ROUTES_LAST: Duration = Duration::from_millis(250);
-/// The kernel frees a queue a moment after the process that had it has ended.
-const RELEASE: Duration = Duration::from_secs(2);
 
 /// Has a relay or gateway send to direct devices through AF_XDP, at about a third of the CPU time a datagram.
 ///
@@ -126,17 +123,8 @@ impl Xdp {
 
 impl Queue {
     fn open(interface: u32, queue: u32) -> Result<Self> {
-        let began = Instant::now();
-        let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
-        let ring = loop {
-            match Ring::open(interface, queue) {
-                Err(error) if error.downcast_ref().is_some_and(is_busy) && began.elapsed() < RELEASE => {
-                    thread::sleep(RELEASE / 200)
-                }
-                outcome => break outcome?,
-            }
-        };
-        Ok(Self { ring, routes: Routes::default(), routes_until: began, identification: 0 })
+        let ring = Ring::open(interface, queue)?;
+        Ok(Self { ring, routes: Routes::default(), routes_until: Instant::now(), identification: 0 })
     }
 
     /// A run of several datagrams is cheaper in the kernel, which carries it as one.
