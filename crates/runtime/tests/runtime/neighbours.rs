@@ -7,6 +7,9 @@ use nordlicht_runtime::{DeviceSocket, RecvBatch};
 
 use crate::*;
 
+/// How long one send waits for a busy link.
+const PATIENCE: Duration = Duration::from_millis(100);
+
 /// Runs the calling test again in a new namespace, and is true only there.
 pub fn in_own_network() -> bool {
     if std::env::var_os("OWN_NETWORK").is_some() {
@@ -112,14 +115,21 @@ fn a_busy_link_costs_no_command() {
     }
     let bind = || DeviceSocket::bind("0.0.0.0:0".parse().unwrap()).unwrap();
     let (device, relay, other) = (behind_a_slow_link(1000), bind().sender().unwrap(), bind());
-    for _ in 0..5 {
+    // As a relay does, in small batches. One of them waits 97 ms for the full queue, and the link stalls with the machine.
+    let batch = || {
+        let (began, sent) = (Instant::now(), relay.send_to_many(&[0; 200], [device; 64]));
+        assert!(sent == 64 || began.elapsed() >= PATIENCE, "it gave up after {:?}", began.elapsed());
+        sent
+    };
+    let (mut all_sent, mut whole_fan_outs) = (0, 0);
+    until(|| {
         other.send_to_many(&[0; 1200], [device; 20]);
-        // As a relay does, in small batches.
-        let sent: usize = (0..32).map(|_| relay.send_to_many(&[0; 200], [device; 64])).sum();
-        assert_eq!(sent, 2048);
-        carried_by_the_lan();
-    }
-    assert_eq!(carried_by_the_lan(), 5 * (20 + 2048));
+        let sent: usize = (0..32).map(|_| batch()).sum();
+        all_sent += 20 + sent as u64;
+        assert_eq!(carried_by_the_lan(), all_sent);
+        whole_fan_outs += u32::from(sent == 2048);
+        (whole_fan_outs == 5).then_some(())
+    });
 }
 
 #[test]
