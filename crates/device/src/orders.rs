@@ -1,5 +1,7 @@
 //! Which commands a device obeys, how far, and for how long. `docs/concepts/safety.md` has the argument.
 
+mod series;
+
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Summons,
     Switch, drift,
@@ -67,9 +69,15 @@ impl Order {
     #[inline(always)]
     fn update_activation(&mut self) {
         let asked = if self.is_overruled { self.activations[1] } else { self.activations[0] };
+        self.activation = self.counted_part_of(asked);
+    }
+
+    /// What this device gives of the activation that its feeder is asked.
+    #[inline(always)]
+    fn counted_part_of(&self, asked: i16) -> i16 {
         let share = if asked < 0 { self.shares[1] } else { self.shares[0] };
         let activation = i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION);
-        self.activation = if self.acts { activation as i16 } else { 0 };
+        if self.acts { activation as i16 } else { 0 }
     }
 
     /// The device's, while this is in force.
@@ -250,6 +258,12 @@ impl Orders {
         self.ticket.is_counted(terms, hold_until)
     }
 
+    /// Whether a command's switch may be news, or be overruled by the saved stop.
+    #[inline(always)]
+    fn must_take_switch(&self, head: &CommandHead) -> bool {
+        head.switch != Switch::Armed || self.stop_stamp >= head.switched.max(1) || self.is_held
+    }
+
     #[cold]
     fn take_switch(&mut self, head: &CommandHead, stop: &mut Stop) -> Switched {
         let (before, held_by) = (core::mem::replace(stop, stop.after(head)), self.held_by());
@@ -312,28 +326,39 @@ impl Orders {
         standing: &mut Standing,
         on_switch: impl FnOnce(Switched),
     ) -> Result<(), Ignored> {
-        let (command, head) = (&terms.command, &terms.command.head);
+        let head = &terms.command.head;
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
         let dated = self.clocks.date(now, terms);
         self.unnamed_relays = !dated.relays & 0b11;
         // The fence can't stop a deposed controller until its successor is heard. Expiry covers that gap.
         let accept_us = drift::at_least(now.0.saturating_sub(self.fenced_since.0)).min(head.accept_us.into());
         let age_us = dated.age_us.filter(|&age_us| age_us < accept_us).ok_or(Ignored::Expired)?;
-        let hold_us = u64::from(head.hold_ms.min(MAX_HOLD_MS)) * 1000;
-        let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
+        let hold_until = end_of_hold(head, now, age_us).ok_or(Ignored::Expired)?;
         self.clocks.learn(now, terms, age_us);
-        let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
-        if head.switch != Switch::Armed || self.stop_stamp >= head.switched.max(1) || self.is_held {
+        if self.must_take_switch(head) {
             on_switch(self.take_switch(head, &mut standing.stop));
         }
-        let asked = terms.for_feeder(feeder);
         // Relief is sized for the devices that are seen to obey. One that has held no command must first say that it is back.
-        if now >= self.order.hold_until && asked.relieves {
+        if now >= self.order.hold_until && terms.for_feeder(feeder).relieves {
             self.drop_tickets(&mut standing.tickets);
             standing.tickets.asked_after = Some(now);
         }
         let is_counted = !self.must_count && self.ticket.is_counted(terms, hold_until)
             || self.count(terms, hold_until, standing);
+        self.put_in_force(now, (terms, feeder), hold_until, is_counted);
+        if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(()) }
+    }
+
+    /// Makes an accepted command the order.
+    #[inline(always)]
+    fn put_in_force(
+        &mut self,
+        now: DeviceTime,
+        (terms, feeder): (&Terms<'_>, FeederId),
+        hold_until: DeviceTime,
+        is_counted: bool,
+    ) {
+        let (command, head, asked) = (&terms.command, &terms.command.head, terms.for_feeder(feeder));
         let order = &mut self.order;
         (order.held, order.frequency_mhz) = match order.held {
             _ if head.classes & CommandHead::HELD == 0 => (Held::No, head.frequency_mhz),
@@ -354,6 +379,17 @@ impl Orders {
             self.keep_unheld();
         }
         self.order.update_activation();
-        if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(()) }
     }
+}
+
+/// For how long after its signing a command holds.
+#[inline(always)]
+pub(crate) fn hold_us(head: &CommandHead) -> u64 {
+    u64::from(head.hold_ms.min(MAX_HOLD_MS)) * 1000
+}
+
+/// When the hold of a command ends that is at most `age_us` old. `None` if it may have ended.
+#[inline(always)]
+fn end_of_hold(head: &CommandHead, now: DeviceTime, age_us: u64) -> Option<DeviceTime> {
+    Some(DeviceTime(now.0 + drift::at_least(hold_us(head).checked_sub(age_us)?)))
 }

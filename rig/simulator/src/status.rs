@@ -11,7 +11,7 @@ const BUCKET_US: u64 = 250;
 const BUCKETS: usize = 2048;
 
 /// Delays up to half a second. Longer ones count as that.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Delays(Vec<u64>);
 
 impl Delays {
@@ -100,9 +100,7 @@ pub struct Edge {
     owed: u64,
     /// By region: the activation asked before and after, if it stepped.
     asked: Vec<Option<(f64, f64)>>,
-    /// The last change of a region's activation that was looked at, and whether it is an answer.
-    last: ((u16, i16, i16), bool),
-    answers: Delays,
+    pub answers: Delays,
 }
 
 impl Edge {
@@ -118,28 +116,30 @@ impl Edge {
             hz: step.to_hz,
             owed: 0,
             asked: Vec::new(),
-            last: Default::default(),
             answers: Delays::default(),
         });
         let region = usize::from(step.region);
         edge.asked.resize(edge.asked.len().max(region + 1), None);
         edge.asked[region] = Some((law.activation(step.from_hz), law.activation(step.to_hz)));
-        (edge.owed, edge.last) = (edge.owed + owed, Default::default());
+        edge.owed += owed;
     }
 
     /// A device went from one activation of its region to another.
     #[inline(always)]
     pub fn shift(&mut self, now_us: u64, region: u16, from: i16, to: i16) {
-        if self.last.0 != (region, from, to) {
-            self.last = ((region, from, to), self.is_answer(region, from, to));
-        }
         // A command from before the edge may be told only now.
-        if self.last.1 && now_us >= self.at_us {
+        if self.is_answer(region, from, to) && now_us >= self.at_us {
             self.answers.add(now_us - self.at_us, 1);
         }
     }
 
-    #[cold]
+    /// Whether any shift between two of a region's `activations` is an answer.
+    pub fn has_answer_within(&self, region: u16, activations: &std::ops::RangeInclusive<i16>) -> bool {
+        let (least, most) = (*activations.start(), *activations.end());
+        self.is_answer(region, least, most) || self.is_answer(region, most, least)
+    }
+
+    #[inline(always)]
     fn is_answer(&self, region: u16, from: i16, to: i16) -> bool {
         let Some(&Some((before, after))) = self.asked.get(usize::from(region)) else { return false };
         let makes_half =

@@ -15,7 +15,7 @@ use core::net::{Ipv4Addr, SocketAddr};
 
 use nordlicht_wire::{
     Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Notice, Reading, ReadingHead,
-    Rejected, Route, Seat, WINDOW_MS, Welcome, Window, frames,
+    Rejected, Route, Seat, Summons, WINDOW_MS, Welcome, Window, frames,
 };
 
 use self::bypass::Way;
@@ -25,7 +25,7 @@ use crate::greeter::Greeter;
 use crate::holding::Holding;
 use crate::orders::{Orders, Standing, Switched};
 use crate::schedule::Schedule;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Stop, Terms};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Series, Stop, Terms};
 
 /// Where no later reading can show that one was lost, it is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
@@ -398,6 +398,37 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if let Some(stop) = unsaved {
             host.save_stop(stop);
         }
+    }
+
+    /// [`Self::receive_command`] for commands of a series, in the order in which the device has `heard` them. It applies
+    /// them while it follows an order, up to the first that needs more than dating. That one is left to the host.
+    ///
+    /// `on_applied` gets the [`Order::activation`] of each. None is overruled, and none gives the device cause to greet.
+    #[inline(always)]
+    pub fn receive_series<T>(
+        &mut self,
+        series: &Series<'_>,
+        heard: &[T],
+        place_and_time: impl Fn(&T) -> (usize, DeviceTime),
+        on_applied: impl FnMut(&T, i16),
+    ) {
+        let needed_relays = if self.may_be_active_in(series) { 0b11 } else { 0 };
+        if let Some(now) =
+            self.orders.apply_series((series, needed_relays), heard, place_and_time, on_applied)
+        {
+            self.last_command = now;
+        }
+    }
+
+    /// Whether [`Self::turns_to_relays`] may hold after a command that [`Self::receive_series`] applies by `until`.
+    #[inline(always)]
+    pub fn may_turn_to_relays(&self, series: &Series<'_>, until: DeviceTime) -> bool {
+        self.may_be_active_in(series) || until >= self.greet_at
+    }
+
+    #[inline(always)]
+    fn may_be_active_in(&self, series: &Series<'_>) -> bool {
+        !self.bundled || Summons { quota: series.most_quota, ..Summons::NONE }.is_member(self.rank)
     }
 
     /// Whether a gateway or the relays have gone silent, or a greeting may be due.

@@ -118,6 +118,7 @@ pub struct Bench {
     pub dead: Vec<u16>,
     /// The clocks that commands name before those of the live relays.
     pub coordinators: Vec<u64>,
+    pub slack_us: u32,
     /// By how much the first relay's clock has run ahead, and cluster time has been set.
     pub slew_us: u64,
     pub step_us: i64,
@@ -176,6 +177,7 @@ impl Bench {
             relays: [1, 2],
             dead: Vec::new(),
             coordinators: vec![101, 102, 103],
+            slack_us: 5000,
             slew_us: 0,
             step_us: 0,
             delay_ms: 0,
@@ -308,7 +310,7 @@ impl Bench {
 
     pub fn command(&self, epoch: u64, seq: u64, key: &SigningKey) -> Vec<u8> {
         let relays = self.relays.iter().filter(|port| !self.dead.contains(port)).map(|&port| port.into());
-        let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: 5000 };
+        let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: self.slack_us };
         let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
         let head =
             CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, region: self.region, ..self.head };

@@ -12,6 +12,7 @@ mod orders;
 mod plain;
 mod readings;
 mod schedules;
+mod series;
 mod stops;
 mod tickets;
 mod votes;

@@ -216,11 +216,8 @@ impl Stage {
                     command(seat.feeder % 2, sent).filter(|_| !offline && !(self.silent)(sent))
                 {
                     let (received_us, order) = (on_host(host, sent) as u64, head.response);
-                    let id = (sent as u32) << 1 | u32::from(seat.feeder % 2);
-                    recorder.applied(
-                        device,
-                        Applied { now_us, received_us, id, head: &head, order, was_following: following },
-                    );
+                    let command = recorder.list(device, &head, received_us);
+                    recorder.applied(device, following, Obeyed { command, now_us, order });
                     if !(self.devices_check && seat.feeder == 0 && self.island.contains(&(ms - 200))) {
                         recorder.acts(device, now_us, order);
                     }

@@ -4,13 +4,13 @@
 //! `device` is always an index into [`Setup::devices`], and times are the host's monotonic microseconds. Each
 //! device's calls come in the order of their times, but those of different devices need not.
 
+mod applying;
 mod commands;
 mod histogram;
 mod late_stretches;
 mod readings;
 mod samples;
 mod steps;
-mod streak;
 mod truth;
 mod windows;
 mod wrong_way;
@@ -18,8 +18,10 @@ mod wrong_way;
 use std::collections::VecDeque;
 use std::path::Path;
 
-use nordlicht_wire::{CommandHead, FeederId, RegionId, Seat};
+use nordlicht_wire::{FeederId, RegionId, Seat};
 
+pub use self::applying::Obeyed;
+pub use self::commands::Listing;
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::late_stretches::LateStretches;
@@ -28,8 +30,6 @@ use self::readings::{Clock, Readings};
 use self::samples::Run;
 pub use self::samples::{Sample, Taken};
 use self::steps::Steps;
-pub use self::streak::Obeyed;
-use self::streak::Streaks;
 use self::truth::Census;
 pub use self::truth::Truth;
 use self::wrong_way::WrongWays;
@@ -70,23 +70,9 @@ pub struct Watched {
     pub settling_ms: u32,
 }
 
-pub struct Applied<'a> {
-    /// The time that the device was given. The recorder may be told up to 2 s later.
-    pub now_us: u64,
-    /// When the command reached the simulator's socket.
-    pub received_us: u64,
-    /// The same for two calls only if their command is, and its `received_us`.
-    pub id: u32,
-    pub head: &'a CommandHead,
-    /// The activation after boost and feeder limits.
-    pub order: i16,
-    /// Whether the device was still following a command just before this one.
-    pub was_following: bool,
-}
-
 /// All that decides how what a device does is counted.
-#[derive(Clone, Copy, PartialEq)]
-#[repr(C, align(32))]
+#[derive(Clone, Copy)]
+#[repr(align(32))]
 struct Watch {
     /// The bits of the open steps that it has yet to answer, as of the first `edges_seen` edges.
     pending: u32,
@@ -126,7 +112,6 @@ pub struct Recorder {
     devices: Vec<Watched>,
     watches: Vec<Watch>,
     clocks: Vec<Clock>,
-    streaks: Streaks,
     run: Run,
     readings: Readings,
     commands: Commands,
@@ -170,7 +155,7 @@ impl Recorder {
             keeps_frequency: setup.keeps_frequency,
             zero: Micros::MAX,
             readings: Readings::new(feeders.len()),
-            commands: Commands::new(setup.regions, &watches),
+            commands: Commands::new(&watches),
             steps: Steps::new(setup.regions, watches.iter().zip(&setup.devices), setup.meter_delay_us),
             wrong_ways: WrongWays::new(&setup.devices, setup.zones, |seat| {
                 is_traced(setup.seed, setup.trace_one_in, seat)
@@ -178,7 +163,6 @@ impl Recorder {
             clocks: watches.iter().map(|_| Clock::default()).collect(),
             watches,
             devices: setup.devices,
-            streaks: Streaks::default(),
             run: Run::default(),
             lag: Histogram::default(),
             late_stretches: LateStretches::default(),
@@ -228,7 +212,6 @@ impl Recorder {
     /// Call it about every millisecond. `follows` says whether a device is following a command now.
     pub fn tick(&mut self, now_us: u64, follows: impl Fn(usize) -> bool) {
         let now = now_us as Micros;
-        self.end_streaks();
         while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
             // A fall that was seen only at its next sample would count against the time in which it is owed.
             self.observe(device as usize, now, follows(device as usize));
@@ -266,7 +249,6 @@ impl Recorder {
 
     /// The true frequency steps. Call it when that is due, before any sample scheduled from then on.
     pub fn step(&mut self, at_us: u64, region: RegionId, before_hz: f64, after_hz: f64) {
-        self.end_streaks();
         self.steps.open(at_us as Micros, region, before_hz, after_hz);
     }
 
@@ -347,7 +329,6 @@ impl Recorder {
     }
 
     pub fn into_part(mut self, now_us: u64) -> Part {
-        self.end_streaks();
         self.end_run();
         let mut part = self.part;
         part.summary.ended_us = now_us as Micros;
@@ -356,6 +337,7 @@ impl Recorder {
         part.delays.extend(self.lag.rows(Wait::Lag));
         self.readings.finish(&mut part);
         self.commands.finish(&mut part);
+        part.summary.applied = part.commands.iter().map(|command| command.applied).sum();
         self.steps.finish(&mut part);
         self.census.finish(self.zero, &mut part);
         self.wrong_ways.finish(&mut part, &self.devices);
@@ -390,7 +372,6 @@ impl Recorder {
 
     #[cold]
     fn revert(&mut self, device: usize, now: Micros) {
-        self.end_streaks();
         self.commands.revert(&mut self.watches[device], now);
         self.part.summary.reverted += 1;
         self.wrong_ways.acts(device, now, 0);

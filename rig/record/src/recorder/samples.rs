@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Reading, RegionId, WINDOW_MS, Window};
 
+use super::commands::Row;
 use super::histogram::Histogram;
 use super::readings::Clock;
 use super::windows::Sampled;
 use super::{LAG_STEP, Recorder, Watch};
-use crate::devices::{Command, Heard, Meters};
+use crate::devices::{Heard, Meters};
 use crate::{MILLISECOND, Micros, Tally};
 
 /// A longer gap between a region's samples ends a stretch of [`Heard`]. No run has one.
@@ -100,7 +101,7 @@ impl Run {
 
     /// Adds samples up to the first that belongs in another run, or shows a reversion. Returns their number.
     #[inline(never)]
-    fn extend(&mut self, watches: &[Watch], commands: &mut [Command], all: &[Taken]) -> usize {
+    fn extend(&mut self, watches: &[Watch], commands: &mut [Row], all: &[Taken]) -> usize {
         for (count, taken) in all.iter().enumerate() {
             let (watch, follows) =
                 (&watches[taken.device as usize], taken.reading.values.state.holds_command());

@@ -1,7 +1,6 @@
 //! Times every owed device's answer to each step of the true frequency.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::FxHashMap;
@@ -42,17 +41,14 @@ struct Owed {
 #[derive(Default)]
 struct Answers {
     owed: Owed,
-    /// Runs of devices with the same feeder, answer, and time since the step in units of [`FINE`].
-    given: Vec<((FeederId, Answer, u32), u32)>,
+    /// The devices, by feeder, answer, and time since the step in units of [`FINE`].
+    given: FxHashMap<(FeederId, Answer, u32), u32>,
 }
 
 impl Answers {
     #[inline]
-    fn give(&mut self, given: (FeederId, Answer, u32), more: u32) {
-        match self.given.last_mut() {
-            Some((last, devices)) if *last == given => *devices += more,
-            _ => self.given.push((given, more)),
-        }
+    fn give(&mut self, given: (FeederId, Answer, u32)) {
+        *self.given.entry(given).or_default() += 1;
     }
 }
 
@@ -167,46 +163,33 @@ impl Steps {
     }
 
     /// Whether the device may have an edge to answer.
+    #[inline(always)]
     pub fn may_owe(&self, watch: &Watch) -> bool {
         watch.pending != 0 || watch.edges_seen != self.edges
     }
 
-    /// The times around `now` in which none of a region's edges begins or closes.
-    pub fn unchanged_around(&self, region: RegionId, now: Micros) -> Range<Micros> {
-        let changes = self.open[usize::from(region)].iter().flat_map(|edge| [edge.at, edge.closes]);
-        changes.fold(Micros::MIN..Micros::MAX, |Range { start, end }, at| {
-            if at <= now { start.max(at)..end } else { start..end.min(at) }
-        })
-    }
-
-    pub fn applied(&mut self, watch: &mut Watch, now: Micros, activation: i16, devices: u32) {
+    pub fn applied(&mut self, watch: &mut Watch, now: Micros, activation: i16) {
         if self.may_owe(watch) {
-            self.answer(watch, now, (Answer::Applied, devices), |edge| {
+            self.answer(watch, now, Answer::Applied, |edge| {
                 law::makes_half(edge.before, edge.after, activation)
             });
         }
     }
 
     pub fn excuse(&mut self, watch: &mut Watch, now: Micros) {
-        self.answer(watch, now, (Answer::Excused, 1), |_| true);
+        self.answer(watch, now, Answer::Excused, |_| true);
     }
 
-    fn answer(
-        &mut self,
-        watch: &mut Watch,
-        now: Micros,
-        (answer, devices): (Answer, u32),
-        answers: impl Fn(&Open) -> bool,
-    ) {
+    fn answer(&mut self, watch: &mut Watch, now: Micros, answer: Answer, answers: impl Fn(&Open) -> bool) {
         self.catch_up(watch);
         let mut pending = 0;
         let open = self.open[usize::from(watch.region)].iter();
         for edge in open.filter(|edge| watch.pending & edge.bit != 0 && now < edge.closes) {
             if now >= edge.at && answers(edge) {
                 let after = ((now - edge.at) as u64).div_ceil(FINE as u64) as u32;
-                self.answers[edge.step].give((watch.feeder_id, answer, after), devices);
+                self.answers[edge.step].give((watch.feeder_id, answer, after));
             } else if answer == Answer::Excused {
-                self.answers[edge.step].give((watch.feeder_id, answer, 0), devices);
+                self.answers[edge.step].give((watch.feeder_id, answer, 0));
             } else {
                 pending |= edge.bit;
             }

@@ -1,6 +1,6 @@
 //! Holds the frequency order that each device acts on against the true frequency of its own feeder.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use nordlicht_wire::{FULL_ACTIVATION, Seat};
 use rustc_hash::FxHashMap;
@@ -16,8 +16,6 @@ pub struct Acting {
     since: Micros,
     /// When its present stretch of acting the wrong way began, or [`RIGHT`].
     wrong_from: Micros,
-    /// The place in its zone's bounds of those in force at `since`.
-    bounds: u32,
     order: i16,
     zone: u16,
     settling_ms: u32,
@@ -31,8 +29,17 @@ const RIGHT: Micros = Micros::MAX;
 struct Zone {
     /// The orders that are not the wrong way, from when.
     bounds: Vec<(Micros, RangeInclusive<i16>)>,
-    /// By order, from the lowest: the place in `bounds` from which on all allow it.
-    right_since: Vec<u32>,
+    /// By order, from the lowest: the latest time throughout which `bounds` allow it.
+    right: Vec<Range<Micros>>,
+}
+
+impl Zone {
+    /// If so, the order was right from `since` until `now`.
+    #[inline(always)]
+    fn has_allowed(&self, order: i16, since: Micros, now: Micros) -> bool {
+        let right = &self.right[rank(order)];
+        right.start <= since && now <= right.end
+    }
 }
 
 #[inline(always)]
@@ -56,7 +63,6 @@ impl WrongWays {
         let acting = |&Watched { seat, zone, settling_ms, .. }: &Watched| Acting {
             since: 0,
             wrong_from: RIGHT,
-            bounds: 0,
             order: 0,
             zone,
             settling_ms,
@@ -64,7 +70,7 @@ impl WrongWays {
             traced: is_traced(seat),
         };
         let bounds = vec![(Micros::MIN, -FULL_ACTIVATION..=FULL_ACTIVATION)];
-        let zone = Zone { bounds, right_since: vec![0; rank(FULL_ACTIVATION) + 1] };
+        let zone = Zone { bounds, right: vec![Micros::MIN..Micros::MAX; rank(FULL_ACTIVATION) + 1] };
         Self {
             devices: devices.iter().map(acting).collect(),
             zones: vec![zone; zones],
@@ -79,7 +85,7 @@ impl WrongWays {
     }
 
     pub fn allow(&mut self, zone: usize, at: Micros, orders: RangeInclusive<i16>) {
-        let Zone { bounds, right_since } = &mut self.zones[zone];
+        let Zone { bounds, right } = &mut self.zones[zone];
         let before = bounds[bounds.len() - 1].1.clone();
         if before == orders {
             return;
@@ -87,8 +93,8 @@ impl WrongWays {
         for (old, new) in [(*before.start(), *orders.start()), (*before.end(), *orders.end())] {
             for order in (old.min(new)..=old.max(new)).filter(|it| before.contains(it) != orders.contains(it))
             {
-                right_since[rank(order)] =
-                    if orders.contains(&order) { bounds.len() as u32 } else { u32::MAX };
+                let right = &mut right[rank(order)];
+                *right = if orders.contains(&order) { at..Micros::MAX } else { right.start..at };
             }
         }
         bounds.push((at, orders));
@@ -99,6 +105,42 @@ impl WrongWays {
         self.catch_up(device, at);
         self.devices[device].order = order.clamp(-FULL_ACTIVATION, FULL_ACTIVATION);
         self.trace(device);
+    }
+
+    /// [`Self::acts`] for each of a device's `orders` that differs from the one before it.
+    #[inline(always)]
+    pub fn acts_all(&mut self, device: usize, orders: impl Iterator<Item = (Micros, i16)> + Clone) {
+        let acting = &mut self.devices[device];
+        let (mut changed, mut last, mut least, mut most) =
+            (acting.since, acting.order, acting.order, acting.order);
+        for (at, order) in orders.clone() {
+            changed = std::hint::select_unpredictable(order == last, changed, changed.max(at));
+            (last, least, most) = (order, least.min(order), most.max(order));
+        }
+        // In a drift, nearly all devices are right throughout. Bounds that allow two orders allow all between them.
+        let zone = &self.zones[usize::from(acting.zone)];
+        let is_right = |order: i16| {
+            order.unsigned_abs() <= FULL_ACTIVATION as u16 && zone.has_allowed(order, acting.since, changed)
+        };
+        if acting.wrong_from == RIGHT
+            && !acting.traced
+            && changed <= self.end
+            && is_right(least)
+            && is_right(most)
+        {
+            (acting.since, acting.order) = (changed, last);
+        } else {
+            self.act_on_each(device, orders);
+        }
+    }
+
+    #[inline(never)]
+    fn act_on_each(&mut self, device: usize, orders: impl Iterator<Item = (Micros, i16)>) {
+        for (at, order) in orders {
+            if order != self.devices[device].order {
+                self.acts(device, at, order);
+            }
+        }
     }
 
     pub fn set_honest(&mut self, device: usize, at: Micros, honest: bool) {
@@ -119,13 +161,8 @@ impl WrongWays {
     fn catch_up(&mut self, device: usize, now: Micros) {
         let acting = &mut self.devices[device];
         let (now, zone) = (now.min(self.end).max(acting.since), &self.zones[usize::from(acting.zone)]);
-        // In a swing, every device changes its order every few milliseconds, and nearly all were right throughout.
-        let last = zone.bounds.len() - 1;
-        if acting.wrong_from == RIGHT
-            && zone.right_since[rank(acting.order)] <= acting.bounds
-            && zone.bounds[last].0 <= now
-        {
-            (acting.since, acting.bounds) = (now, last as u32);
+        if acting.wrong_from == RIGHT && zone.has_allowed(acting.order, acting.since, now) {
+            acting.since = now;
         } else {
             self.go_through(device, now);
         }
@@ -133,13 +170,15 @@ impl WrongWays {
 
     #[inline(never)]
     fn go_through(&mut self, device: usize, now: Micros) {
-        let Acting { mut since, order, honest, zone, .. } = self.devices[device];
+        let Acting { mut since, wrong_from, order, honest, zone, .. } = self.devices[device];
+        let Zone { bounds, right } = &self.zones[usize::from(zone)];
+        if wrong_from == RIGHT && right[rank(order)].contains(&since) {
+            since = right[rank(order)].end;
+        }
+        let mut place = bounds.partition_point(|bound| bound.0 <= since) - 1;
         while since < now {
             let (acting, bounds) = (&mut self.devices[device], &self.zones[usize::from(zone)].bounds);
-            let later =
-                bounds[acting.bounds as usize + 1..].iter().take_while(|next| next.0 <= since).count();
-            acting.bounds += later as u32;
-            let place = acting.bounds as usize;
+            place += bounds[place + 1..].iter().take_while(|next| next.0 <= since).count();
             let until = bounds.get(place + 1).map_or(now, |next| next.0.min(now));
             if honest && !bounds[place].1.contains(&order) {
                 acting.wrong_from = acting.wrong_from.min(since);
@@ -187,6 +226,35 @@ mod tests {
 
     use super::*;
     use crate::Law;
+
+    proptest! {
+        #[test]
+        fn orders_that_are_told_late_and_together_give_the_same_stretches(
+            course in prop::collection::vec((-30..=30i32, prop::option::of(-120..=120i32), 0..6u8), 1..200)
+        ) {
+            let [at_once, late] = [true, false].map(|tells_at_once| {
+                let watched = Watched { seat: Seat::default(), zone: 0, trip_us: 0, settling_ms: 0 };
+                let (mut watch, mut mhz, mut untold) = (WrongWays::new(&[watched], 1, |_| false), 50_000, Vec::new());
+                for (at, &(drift_mhz, error_mhz, pause)) in (0..).step_by(1000).zip(&course) {
+                    mhz += drift_mhz;
+                    watch.allow(0, at, Law::default().right_way(f64::from(mhz) / 1000.0));
+                    let order = error_mhz.map(|error| Law::default().activation(f64::from(mhz + error) / 1000.0) as i16);
+                    match order {
+                        Some(order) if tells_at_once => watch.acts(0, at, order),
+                        Some(order) => untold.push((at, order)),
+                        None => {}
+                    }
+                    if pause == 0 {
+                        watch.acts_all(0, std::mem::take(&mut untold).into_iter());
+                    }
+                }
+                watch.acts_all(0, untold.into_iter());
+                watch.stop(0, 1000 * course.len() as Micros);
+                watch.stretches
+            });
+            prop_assert_eq!(at_once, late);
+        }
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]

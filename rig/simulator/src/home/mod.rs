@@ -11,6 +11,7 @@ mod obeying;
 mod reporting;
 mod round;
 mod sampling;
+mod series;
 mod visit;
 mod waking;
 
@@ -92,6 +93,9 @@ pub struct World {
     pub wakes_all_fully: bool,
     #[cfg(test)]
     pub keeps_voters_awake: bool,
+    /// How many commands devices have applied as part of a [`series`]. With `None`, they hear each by itself.
+    #[cfg(test)]
+    pub applied_in_series: Option<u64>,
 }
 
 impl World {

@@ -1,14 +1,14 @@
 //! Gives a device a command, and passes on what it does with it to its appliance and the record.
 
-use nordlicht_device::Order;
+use nordlicht_device::{Order, Series};
 use nordlicht_record::Obeyed;
-use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::RegionId;
 
-use super::round::{Few, Homes, ROUND, Visit};
+use super::round::{Homes, Visit};
+use super::series::Batch;
 use super::visit::Hearing;
 use super::{Home, Household, World};
-use crate::network::{CommandId, Commands, NO_CONCENTRATOR, Received};
+use crate::network::{Commands, NO_CONCENTRATOR, Received, Stamped};
 
 /// What a home and the record need of an order, in one word: its activation, its response, and whether that is overruled.
 #[derive(Clone, Copy, PartialEq)]
@@ -48,69 +48,36 @@ pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &Command
         let behind =
             if concentrator == NO_CONCENTRATOR { 0..0 } else { world.network.homes_behind(concentrator) };
         let count = 1 + visits[1..].iter().take_while(|visit| behind.contains(&visit.index)).count();
-        let neighbours;
-        (neighbours, visits) = visits.split_at(count);
-        let (mut place, mut stamped) = (0, [(0, 0); ROUND]);
-        while let Some(waiting) = world.network.stamps.next(concentrator, place) {
-            place = waiting.place + 1;
-            let times = neighbours.iter().map(|visit| (visit.index, visit.at_us));
-            let count = world.network.stamps.take((concentrator, waiting.place), times, &mut stamped);
-            let Some(command) = (count > 0).then(|| known.get(waiting.id)).flatten() else { continue };
-            if let Some(recorder) = world.recorder.as_ref().filter(|_| !waiting.renews) {
-                stamped[..count]
-                    .iter()
-                    .for_each(|&(index, _)| prefetch_at(recorder.orders(), index as usize));
+        let (neighbours, mut place);
+        ((neighbours, visits), place) = (visits.split_at(count), 0);
+        while let Some((start, id)) = { world.network.stamps.waiting(concentrator, place).next() } {
+            let command = known.get(id);
+            let mut batch = command.and_then(|it| Batch::begin(world, (concentrator, first.index), it));
+            if let Some(batch) = &mut batch {
+                batch.extend(world, known, start + 1);
+                batch.prefetch(world, neighbours);
             }
-            hear_command(homes.borrow(), world, (waiting.id, command), &stamped[..count]);
+            place = start + batch.as_ref().map_or(1, Batch::len);
+            let mut taken = [Stamped::default(); Series::LONGEST];
+            for &Visit { index, at_us, .. } in neighbours {
+                let count =
+                    world.network.stamps.take((concentrator, start..place), (index, at_us), &mut taken);
+                match (&mut batch, command) {
+                    _ if count == 0 => {}
+                    (Some(batch), _) => batch.give(homes.at(index), world, index, &taken[..count]),
+                    (None, Some(command)) => {
+                        homes.at(index).hear_command(world, index, taken[0].at_us, command)
+                    }
+                    (None, None) => {}
+                }
+            }
         }
     }
-}
-
-/// Gives one command to up to a round of homes, each as of its own time.
-#[inline(never)]
-fn hear_command(
-    mut homes: Homes,
-    world: &mut World,
-    (id, command): (CommandId, &Received),
-    times: &[(u32, u64)],
-) {
-    let (mut obeyed, mut stirred) = (Few::new(), Few::new());
-    for &(index, now_us) in times {
-        let home = homes.at(index);
-        if !home.household.powered {
-            continue;
-        }
-        let now = home.household.clock.read(now_us);
-        let before = home.device.order(now).map_or(Acting::NONE, Acting::of);
-        let mut hearing = Hearing::new(world, index, (now_us, now), Some(command));
-        home.device.receive_command(command.terms(), &mut hearing);
-        let was_following = before != Acting::NONE;
-        let Some(after) = hearing.applied else {
-            home.miss_command(world, index, now_us, was_following);
-            continue;
-        };
-        if before != after {
-            home.household.change(
-                world,
-                index,
-                (now_us, command.terms().command.head.region),
-                [before, after],
-            );
-        }
-        obeyed.push(Obeyed { device: index, now_us, order: after.activation(), was_following });
-        if home.device.turns_to_relays(now) {
-            stirred.push((index, now_us));
-        }
-    }
-    if let Some(recorder) = &mut world.recorder {
-        recorder.applied_all((id, &command.terms().command.head, command.at_us), &obeyed);
-    }
-    stirred.iter().for_each(|&(index, now_us)| homes.at(index).reconsider_nap(world, index, now_us));
 }
 
 impl Household {
     /// A command has changed what its device does.
-    #[inline(never)]
+    #[inline(always)]
     fn change(
         &mut self,
         world: &mut World,
@@ -141,15 +108,34 @@ impl Home {
         read_commands(Homes::one(self, index), world, known, &[Visit::new(index, now_us, 0)]);
     }
 
-    /// [`hear_command`] for one home.
-    pub fn hear_command(
-        &mut self,
-        world: &mut World,
-        index: u32,
-        now_us: u64,
-        command: (CommandId, &Received),
-    ) {
-        hear_command(Homes::one(self, index), world, command, &[(index, now_us)]);
+    /// Gives the device any command, as of `now_us`.
+    #[inline(never)]
+    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, command: &Received) {
+        if !self.household.powered {
+            return;
+        }
+        let (now, head) = (self.household.clock.read(now_us), &command.terms().command.head);
+        let before = self.device.order(now).map_or(Acting::NONE, Acting::of);
+        let mut hearing = Hearing::new(world, index, (now_us, now), Some(command));
+        self.device.receive_command(command.terms(), &mut hearing);
+        let was_following = before != Acting::NONE;
+        let Some(after) = hearing.applied else {
+            return self.miss_command(world, index, now_us, was_following);
+        };
+        if before != after {
+            self.household.change(world, index, (now_us, head.region), [before, after]);
+        }
+        if let Some(recorder) = &mut world.recorder {
+            let command = recorder.list(index as usize, head, command.at_us);
+            recorder.applied(
+                index as usize,
+                was_following,
+                Obeyed { command, now_us, order: after.activation() },
+            );
+        }
+        if self.device.turns_to_relays(now) {
+            self.reconsider_nap(world, index, now_us);
+        }
     }
 
     /// The device has not applied a command.

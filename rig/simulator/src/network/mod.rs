@@ -35,7 +35,7 @@ pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
-pub use self::stamps::Stamps;
+pub use self::stamps::{Stamped, Stamps};
 pub use self::up::Uplinks;
 use crate::plan::Plan;
 use crate::protocol::ConcentratorFault;
@@ -205,6 +205,10 @@ impl Network {
 
     pub fn homes_behind(&self, concentrator: u16) -> Range<u32> {
         self.exchange.concentrators[usize::from(concentrator)].directory.homes.clone()
+    }
+
+    pub fn feeder_of(&self, concentrator: u16) -> nordlicht_wire::FeederId {
+        self.exchange.concentrators[usize::from(concentrator)].directory.feeder
     }
 
     /// Starts a fault on a concentrator.

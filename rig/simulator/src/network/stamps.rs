@@ -63,11 +63,11 @@ impl Delivery {
     }
 }
 
-/// A command, and its place among those of a concentrator.
-pub struct Waiting {
-    pub id: CommandId,
-    pub renews: bool,
+/// A copy that has been taken: its command's place among those that were asked for, and its stamp.
+#[derive(Clone, Copy, Default)]
+pub struct Stamped {
     pub place: usize,
+    pub at_us: u64,
 }
 
 pub struct Stamps {
@@ -129,37 +129,38 @@ impl Stamps {
         }
     }
 
-    /// The oldest command from `place` on that waits for any of a concentrator's devices.
+    /// The commands that may wait for a concentrator's devices, oldest first, from a place among them on.
     #[inline(always)]
-    pub fn next(&self, concentrator: u16, place: usize) -> Option<Waiting> {
-        let deliveries = self.deliveries.get(usize::from(concentrator))?;
-        let place = (place..deliveries.len()).find(|&place| deliveries[place].waiting > 0)?;
-        Some(Waiting { id: deliveries[place].id, renews: deliveries[place].renews, place })
+    pub fn waiting(&self, concentrator: u16, place: usize) -> impl Iterator<Item = (usize, CommandId)> {
+        let deliveries = self.deliveries.get(usize::from(concentrator)).into_iter().flatten();
+        deliveries
+            .enumerate()
+            .skip(place)
+            .skip_while(|(_, it)| it.waiting == 0)
+            .map(|(place, it)| (place, it.id))
     }
 
-    /// For the command in a place: takes each home's copy if its stamp is not after the time that comes with the home. Lists
-    /// those homes in `taken` with the stamps, and returns their number. Homes of other concentrators have no copy.
+    /// For the commands in up to `N` of those `places`: takes a home's copies whose stamps are not after `until_us`. Lists them
+    /// in `taken`, and returns their number. The home must be behind the concentrator.
     #[inline(always)]
     pub fn take<const N: usize>(
         &mut self,
-        (concentrator, place): (u16, usize),
-        homes: impl Iterator<Item = (u32, u64)>,
-        taken: &mut [(u32, u64); N],
+        (concentrator, places): (u16, Range<usize>),
+        (home, until_us): (u32, u64),
+        taken: &mut [Stamped; N],
     ) -> usize {
-        let delivery = &mut self.deliveries[usize::from(concentrator)][place];
-        let (first, first_home, all, mut count) =
-            (delivery.first, delivery.first_home, &mut delivery.ticks[..], 0);
-        let stamped = (self.stamped + 1).saturating_sub(first).min(NO_COPY.into()) as u8;
-        for (home, until_us) in homes {
-            let Some(ticks) = all.get_mut(home.wrapping_sub(first_home) as usize) else { continue };
-            let stamp_us = self.stamps_us[(first as usize + usize::from(*ticks)) % TICKS];
-            // That is a toss-up, so each home is noted either way.
-            let is_taken = (*ticks < stamped) & (stamp_us <= until_us);
-            (taken[count % N], *ticks) =
-                ((home, stamp_us), std::hint::select_unpredictable(is_taken, NO_COPY, *ticks));
+        let mut count = 0;
+        for (place, delivery) in self.deliveries[usize::from(concentrator)][places].iter_mut().enumerate() {
+            let ticks = &mut delivery.ticks[home.wrapping_sub(delivery.first_home) as usize];
+            let arrives = delivery.first + Tick::from(*ticks);
+            let at_us = self.stamps_us[arrives as usize % TICKS];
+            // That is a toss-up, so each copy is noted either way.
+            let is_taken = (*ticks != NO_COPY) & (arrives <= self.stamped) & (at_us <= until_us);
+            taken[count % N] = Stamped { place, at_us };
+            *ticks = std::hint::select_unpredictable(is_taken, NO_COPY, *ticks);
+            delivery.waiting -= u32::from(is_taken);
             count += usize::from(is_taken);
         }
-        delivery.waiting -= count as u32;
         count
     }
 
@@ -195,14 +196,10 @@ mod tests {
     }
 
     fn take(stamps: &mut Stamps, home: u32, until_us: u64) -> Vec<(CommandId, u64)> {
-        let (mut taken, mut place) = (Vec::new(), 0);
-        while let Some(Waiting { id, place: found, .. }) = stamps.next(1, place) {
-            let mut stamped = [(0, 0)];
-            let count = stamps.take((1, found), [(home, until_us)].into_iter(), &mut stamped);
-            taken.extend(stamped[..count].iter().map(|&(_, stamp_us)| (id, stamp_us)));
-            place = found + 1;
-        }
-        taken
+        let (waiting, mut taken) = (Vec::from_iter(stamps.waiting(1, 0)), [Stamped::default(); 4]);
+        let first = waiting.first().map_or(0, |&(place, _)| place);
+        let count = stamps.take((1, first..first + waiting.len()), (home, until_us), &mut taken);
+        taken[..count].iter().map(|it| (waiting[it.place].1, it.at_us)).collect()
     }
 
     #[test]
@@ -219,7 +216,7 @@ mod tests {
             .into_iter()
             .for_each(|home| stamps.take_all(1, home, |tick, id| left.push((id, tick - START))));
         assert_eq!(left, [(8, 30), (7, 20), (8, 90)]);
-        assert!(stamps.next(1, 0).is_none());
+        assert_eq!(stamps.waiting(1, 0).next(), None);
     }
 
     #[test]

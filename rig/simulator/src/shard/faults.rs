@@ -325,7 +325,7 @@ impl Shard {
         let Some(command) = down.known.get(id) else { return };
         homes[home as usize].catch_up(world, &down.known, home, now_us);
         if faults.let_pass(world, (home, id)) {
-            homes[home as usize].hear_command(world, home, now_us, (id, command));
+            homes[home as usize].hear_command(world, home, now_us, command);
         }
     }
 

@@ -7,6 +7,8 @@ mod faults;
 #[cfg(test)]
 mod link_tests;
 mod running;
+#[cfg(test)]
+mod series_tests;
 mod setup;
 #[cfg(test)]
 mod stage;

@@ -145,6 +145,8 @@ impl Shard {
             wakes_all_fully: false,
             #[cfg(test)]
             keeps_voters_awake: false,
+            #[cfg(test)]
+            applied_in_series: Some(0),
         };
 
         let now_us = true_monotonic_us();

@@ -155,7 +155,7 @@ impl Shard {
             |home, world, &entry, now_us| {
                 let Some(command) = known.get(entry.1) else { return };
                 if faults.let_pass(world, entry) {
-                    home.hear_command(world, entry.0, now_us, (entry.1, command));
+                    home.hear_command(world, entry.0, now_us, command);
                 }
             },
         );
