@@ -207,6 +207,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [An edge is no burst of work for the simulator](stamps.md)
 - [A cheaper visit](simulator-visits.md)
 - [The simulator in a heatwave](simulator-storm.md)
+- [A drift's commands, taken as a series](series.md)
 - [Devices that are overloaded, fast or unacked](late-devices.md)
 - [What the simulator pays for a bundle](simulator-bundles.md)
 - [How the simulator and the servers share one machine](dividing-the-cores.md)

@@ -66,7 +66,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (991)
+## Fixed or closed (992)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -643,6 +643,7 @@
 - [recalled-commands-shown-as-none](bugs/recalled-commands-shown-as-none.md): what an aggregator sent to the controllers was lost for 1.9 to 2.6 s.
 - [reconnect-forgets-charge](bugs/reconnect-forgets-charge.md): A battery sends its power over MQTT every second, and its charge rarely.
 - [reconnect-misses-revisions](bugs/reconnect-misses-revisions.md): a client of the live stream was away for 90 s, while a backlog of nearly 10 minutes' age was acked.
+- [record-forgets-response-after-lapse](bugs/record-forgets-response-after-lapse.md): A device whose hold ended between a sample and its next command was recorded as acting on a response of 0, until its response next changed.
 - [recount-collapses-heirs](bugs/recount-collapses-heirs.md): one gateway of four dies while they fill 70% of their core, in a cluster that is over 11 minutes old.
 - [recount-counts-one-disk-readings](bugs/recount-counts-one-disk-readings.md): an owner that was cut off saved readings that nobody acked, and returned after their sealing with a full disk.
 - [recount-drops-undone-feeder](bugs/recount-drops-undone-feeder.md): Before, these windows stayed `stale`.

@@ -16,7 +16,7 @@ struct Outcome {
 type Step = (u8, u8, u64);
 
 fn change(bench: &mut Bench, change: u8, bits: u8) {
-    let (head, is_odd) = (&mut bench.head, bits % 3 == 0);
+    let (head, is_odd) = (&mut bench.head, bits.is_multiple_of(3));
     (head.response, bench.slack_us) =
         (8 * i16::from(bits.cast_signed()).clamp(-125, 125), 40 * u32::from(bits));
     head.frequency_mhz = 50_000u16.wrapping_add_signed(-head.response / 25);

@@ -122,9 +122,7 @@ impl Home {
         let Some(after) = hearing.applied else {
             return self.miss_command(world, index, now_us, was_following);
         };
-        if before != after {
-            self.household.change(world, index, (now_us, head.region), [before, after]);
-        }
+        // This comes first, since the record may only now learn that the last hold has ended, and with it the response.
         if let Some(recorder) = &mut world.recorder {
             let command = recorder.list(index as usize, head, command.at_us);
             recorder.applied(
@@ -132,6 +130,9 @@ impl Home {
                 was_following,
                 Obeyed { command, now_us, order: after.activation() },
             );
+        }
+        if before != after {
+            self.household.change(world, index, (now_us, head.region), [before, after]);
         }
         if self.device.turns_to_relays(now) {
             self.reconsider_nap(world, index, now_us);

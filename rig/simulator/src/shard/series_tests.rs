@@ -92,3 +92,18 @@ fn series_change_no_reading_no_vote_and_nothing_in_the_record() {
         assert_eq!(pairs.find(|(singly, in_series)| singly != in_series), None);
     }
 }
+
+#[test]
+fn a_device_whose_hold_has_just_ended_is_recorded_as_acting_on_its_next_command() {
+    let mut stage = Stage::new("devices = 60\nfeeders = 1\nlinks = \"ideal\"\n[[grid]]\nat = 0.0\nhz = 49.7");
+    stage.run_ms(2500);
+    stage.start();
+    // Most devices take no sample between the end of one command's hold and the next command.
+    (stage.response, stage.command_every_ms) = (1000, 2020);
+    stage.run_ms(6000);
+    let Part { mut acts, summary, .. } = stage.finish();
+    assert!(summary.reverted >= 60, "{summary:?}");
+    acts.sort_by_key(|act| act.seat);
+    let last = acts.chunk_by(|a, b| a.seat == b.seat).map(|acts| acts[acts.len() - 1].response);
+    assert_eq!(Vec::from_iter(last), [1000; 60]);
+}
