@@ -15,6 +15,7 @@ use nordlicht_state::{Cluster, Command, Founding, strays};
 use nordlicht_wire::Epoch;
 use serde::Serialize;
 
+use crate::backdating::backdate;
 use crate::right_of_way::RightOfWay;
 use crate::threads::Threads;
 use crate::time::MARK_EVERY;
@@ -220,7 +221,10 @@ impl Driver {
         }
         let (now, proposals) = (self.node.now(), self.coordinator.proposals.drain(..));
         proposals.chain(self.proposed.try_iter()).for_each(|command| self.right_of_way.push(now, command));
-        self.right_of_way.take(now).into_iter().for_each(|command| self.replica.propose(command));
+        for mut command in self.right_of_way.take(now) {
+            self.node.backdated_to().into_iter().for_each(|founded| backdate(&mut command, founded));
+            self.replica.propose(command);
+        }
     }
 
     fn report(&mut self) {

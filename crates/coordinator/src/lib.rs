@@ -10,6 +10,7 @@
 //! [`Coordinator`] owns no socket, clock or disk. It reads the [state](nordlicht_state) that the coordinators agree on, and
 //! proposes changes to [their log](nordlicht_raft). A simulation may put any log in its place. [`driver`] runs all three.
 
+mod backdating;
 mod catalogue;
 mod checksummed;
 pub mod cli;

@@ -145,6 +145,11 @@ impl Handle {
         )
     }
 
+    /// See [`crate::Faults::backdated_to_us`].
+    pub fn backdated_to(&self) -> Option<nordlicht_core::ClusterTime> {
+        self.drill.as_ref()?.faults().backdated_to_us.map(nordlicht_core::ClusterTime)
+    }
+
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
     }

@@ -224,6 +224,7 @@ fn check_pages(record: &Record, health: &Health, slack: Micros, findings: &mut F
         let due = acked[&(page.feeder, page.seat)].iter();
         let due = due.filter(|it| it.settled_us <= page.asked_us && windows.contains(&it.window));
         let due = due.map(|it| (it.window, it.slot)).collect::<BTreeSet<_>>().len()
+            + record.run.unsealed.map_or(0, |unsealed| unsealed.windows_in(windows.clone()).count())
             + record.run.history.map_or(0, |history| history.windows_in(windows).count());
         findings.add(Kind::FalseHealth, (page.readings < due as u64).into(), page.at_us, || {
             let Page { aggregator, feeder, seat, readings, from_window, .. } = page;

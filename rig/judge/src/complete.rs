@@ -32,6 +32,8 @@ pub fn check(record: &Record) -> anyhow::Result<()> {
     }
     let has_past = |every| every > 0 && !record.past_files.is_empty() && !record.past_minutes.is_empty();
     ensure!(run.history.is_none_or(|history| has_past(history.every)), "its past is missing");
+    let has_unsealed = !record.past_spans.is_empty() && !record.past_minutes.is_empty();
+    ensure!(run.unsealed.is_none() || has_unsealed, "its unsealed readings are missing");
     ensure!(!run.processes.is_empty(), "no server's CPU time and memory were recorded");
     check_edges(record)
 }

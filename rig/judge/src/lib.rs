@@ -29,6 +29,7 @@ mod summary;
 mod throughput;
 mod tracking;
 mod twins;
+mod unsealed;
 mod usage;
 mod verdict;
 mod windows;
@@ -39,7 +40,7 @@ use std::path::Path;
 use anyhow::Context;
 pub use findings::{Finding, Findings, Kind};
 use nordlicht_record::Record;
-pub use read_back::{GatewayFolder, read_archive, read_back, read_sealed};
+pub use read_back::{GatewayFolder, read_archive, read_back, read_sealed, read_unsealed};
 pub use report::{Cores, Edge, Figure, Grid, Readings, Recovery, Report, Violations};
 pub use verdict::{Verdict, judge};
 

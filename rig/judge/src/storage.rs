@@ -95,6 +95,13 @@ pub fn check(
         damaged,
         witnessed: record.disks.iter().all(|disk| disk.witnessed),
     };
+    crate::unsealed::check(
+        record,
+        health,
+        storage.copies_due && storage.restored_due,
+        &mut evidence,
+        findings,
+    );
     let listings = storage.check_listed(record, findings);
     let mut stored: FxHashMap<_, &Stored> = FxHashMap::default();
     for row in &record.stored {
@@ -268,5 +275,8 @@ fn describe(reading: &Listed) -> String {
 
 /// The bytes of the logs' rows that are neither of a reading's first two copies.
 pub fn copied_bytes(record: &Record, bytes_each: Option<f64>) -> u64 {
-    (record.stored.iter().map(|row| row.copied).sum::<u64>() as f64 * bytes_each.unwrap_or(0.0)) as u64
+    let refilled = record.span_copies.iter().filter(|it| it.synced_us > Some(0));
+    let rows =
+        record.stored.iter().map(|row| row.copied).chain(refilled.map(|it| it.readings.unsigned_abs()));
+    (rows.sum::<u64>() as f64 * bytes_each.unwrap_or(0.0)) as u64
 }

@@ -7,7 +7,7 @@ use crate::devices::{
     Offered, Overdue, Response, Reversion, Shift, Step, Summary, Trip, WrongWay,
 };
 use crate::file::{read_json, write_json};
-use crate::past::{PastFile, PastMinute, SealedCopy};
+use crate::past::{PastFile, PastMinute, PastSpan, SealedCopy, SpanCopy};
 use crate::servers::{Claim, Copy, Disk, Grant, Page, Published, Signed, Stored};
 use crate::{Error, Host, Micros, Run, Table, read_table, write_table};
 
@@ -89,6 +89,8 @@ pub struct Record {
     pub sealed: Vec<SealedCopy>,
     pub past_files: Vec<PastFile>,
     pub past_minutes: Vec<PastMinute>,
+    pub past_spans: Vec<PastSpan>,
+    pub span_copies: Vec<SpanCopy>,
 }
 
 impl Record {
@@ -103,6 +105,7 @@ impl Record {
     /// Reads it with its times as written.
     pub fn read(record: &Path) -> Result<Self, Error> {
         let run = Run::read(record)?;
+        let has_past = run.history.is_some() || run.unsealed.is_some();
         std::thread::scope(|scope| {
             let parts: Vec<_> =
                 run.parts.iter().map(|name| scope.spawn(|| Part::read(record, name))).collect();
@@ -118,7 +121,9 @@ impl Record {
                 pages: read_table(record)?,
                 sealed: read_table(record)?,
                 past_files: run.history.map_or(Ok(Vec::new()), |_| read_table(record))?,
-                past_minutes: run.history.map_or(Ok(Vec::new()), |_| read_table(record))?,
+                past_minutes: if has_past { read_table(record)? } else { Vec::new() },
+                past_spans: run.unsealed.map_or(Ok(Vec::new()), |_| read_table(record))?,
+                span_copies: run.unsealed.map_or(Ok(Vec::new()), |_| read_table(record))?,
                 parts: parts.into_iter().map(joined).collect::<Result<_, _>>()?,
                 stored: joined(stored)?,
                 copies: joined(copies)?,
@@ -139,6 +144,8 @@ impl Record {
         write_table(record, &self.sealed)?;
         write_table(record, &self.past_files)?;
         write_table(record, &self.past_minutes)?;
+        write_table(record, &self.past_spans)?;
+        write_table(record, &self.span_copies)?;
         self.run.write(record)
     }
 
@@ -157,6 +164,7 @@ impl Record {
         shift_all(&mut self.claims, by);
         shift_all(&mut self.pages, by);
         shift_all(&mut self.sealed, by);
+        shift_all(&mut self.span_copies, by);
         for grant in &mut self.grants {
             grant.shift(offset(&grant.host)?);
         }

@@ -25,6 +25,48 @@ impl History {
     }
 }
 
+/// Which windows have a reading of every device in the logs that the gateways started with. Each bound is a span's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsealed {
+    pub from_window: u64,
+    /// There are none from here until the next.
+    pub period_until_window: u64,
+    pub horizon_from_window: u64,
+    pub until_window: u64,
+}
+
+impl Unsealed {
+    pub fn windows_in(&self, range: Range<u64>) -> impl Iterator<Item = u64> + use<> {
+        let parts = [self.from_window..self.period_until_window, self.horizon_from_window..self.until_window];
+        parts.into_iter().flat_map(move |part| part.start.max(range.start)..part.end.min(range.end))
+    }
+}
+
+/// One feeder's unsealed readings of the 10 s from `window`, as they were written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastSpan {
+    pub feeder: FeederId,
+    pub window: u64,
+    pub gateways: Numbers,
+    pub readings: i64,
+    /// See [`Tally::placed`].
+    pub checksum: u64,
+}
+table!(PastSpan, "past_spans");
+
+/// What a gateway held of a [`PastSpan`] after the run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpanCopy {
+    pub gateway: u16,
+    pub feeder: FeederId,
+    pub window: u64,
+    pub readings: i64,
+    pub checksum: u64,
+    /// When the last of it became durable in the log. `None` if it was there from the start, or is sealed.
+    pub synced_us: Option<Micros>,
+}
+table!(SpanCopy, "span_copies"; synced_us);
+
 /// A sealed file of the past, as it was written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PastFile {

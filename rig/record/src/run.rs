@@ -7,7 +7,7 @@ use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{read_json, write_json};
-use crate::past::History;
+use crate::past::{History, Unsealed};
 use crate::{Error, Law, Micros};
 
 /// The version of the record's format.
@@ -52,6 +52,8 @@ pub struct Run {
     /// Retention may have deleted the windows before this one.
     pub retained_from_window: u64,
     pub history: Option<History>,
+    #[serde(default)]
+    pub unsealed: Option<Unsealed>,
     /// How long a gateway may be away before its sealed files are copied again.
     pub repair_after_s: f64,
     /// The gateways whose storage some host could not read back.

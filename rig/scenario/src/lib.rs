@@ -48,6 +48,8 @@ pub struct Scenario {
     /// How long a gateway may be away before its sealed data is copied again. `None` is the product's default.
     pub repair_after_s: Option<f64>,
     pub history: Option<History>,
+    #[serde(default)]
+    pub unsealed: Option<Unsealed>,
     pub cluster: Cluster,
     #[serde(default)]
     pub cores: Vec<CoreGroup>,
@@ -112,6 +114,21 @@ pub struct History {
     pub hours: f64,
     /// One window in each such span. `None` is every window.
     pub every_s: Option<f64>,
+}
+
+/// The readings that the gateways' logs start with.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unsealed {
+    /// The newest part of the horizon.
+    pub horizon_s: u64,
+    /// The newest part of the period that has just passed the horizon.
+    pub period_s: u64,
+}
+
+impl Unsealed {
+    /// All of each, and the horizon with its margin.
+    pub const HORIZON_S: u64 = 640;
+    pub const PERIOD_S: u64 = 600;
 }
 
 /// Process counts, and the sites that they are dealt out to.

@@ -204,3 +204,17 @@ fn faults_repeat_and_draw_their_own_devices() {
     let attached: DeviceSet = [fleet.devices_on(3), fleet.devices_on(4)].into_iter().collect();
     assert!(devices.pick(fleet, 0, Some(&attached)).iter().all(|id| fleet.seat(id).feeder == 4));
 }
+
+#[test]
+fn unsealed_readings_come_in_whole_spans_and_without_a_history() {
+    let load = |top: &str| Scenario::parse(&format!("{top}\n{BASE}"), Path::new("x.toml"));
+    let unsealed = load("unsealed = { horizon_s = 200, period_s = 0 }").unwrap().unsealed.unwrap();
+    assert_eq!((unsealed.horizon_s, unsealed.period_s), (200, 0));
+    for (top, cause) in [
+        ("unsealed = { horizon_s = 650, period_s = 0 }", "must be from"),
+        ("unsealed = { horizon_s = 640, period_s = 15 }", "a multiple of 10"),
+        ("unsealed = { horizon_s = 640, period_s = 0 }\nhistory = { hours = 1 }", "not both"),
+    ] {
+        assert!(load(top).unwrap_err().cause.contains(cause), "{top}");
+    }
+}

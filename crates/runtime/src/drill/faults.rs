@@ -27,6 +27,9 @@ pub struct Faults {
     /// The nodes in other sites. What this one sends them is on its way for `trip_us`, besides any cut's delay.
     pub far: Vec<Party>,
     pub trip_us: u64,
+    /// The gateways start with logs, and a new cluster is to take them for its own since this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backdated_to_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
+use nordlicht_record::past::{PastFile, PastMinute, PastSpan, SealedCopy, SpanCopy};
 use nordlicht_record::servers::{Claim, Copy, Disk, Grant, Page, Published, Signed, Stored};
 use nordlicht_record::{Fault, Micros, Part, Run, Table, read_table, write_table};
 
@@ -45,7 +45,8 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
     tables.add(&first_record, &whole, 0, &into)?;
     fs::create_dir_all(&into)?;
     let of_the_past = whole.history.map(|_| [PastFile::path, PastMinute::path]).into_iter().flatten();
-    for path in [Published::path, Claim::path, Page::path].into_iter().chain(of_the_past) {
+    let unsealed = whole.unsealed.map(|_| [PastSpan::path, PastMinute::path]).into_iter().flatten();
+    for path in [Published::path, Claim::path, Page::path].into_iter().chain(of_the_past).chain(unsealed) {
         fs::copy(path(&first_record), path(&into))?;
     }
     for (record, mut run) in records {
@@ -66,6 +67,7 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
     write_table(&into, &tables.stored)?;
     write_table(&into, &tables.copies)?;
     write_table(&into, &tables.sealed)?;
+    write_table(&into, &tables.span_copies)?;
     write_table(&into, &tables.disks.into_values().collect::<Vec<_>>())?;
     play::judge(out)
 }
@@ -77,18 +79,15 @@ struct Tables {
     stored: Vec<Stored>,
     copies: Vec<Copy>,
     sealed: Vec<SealedCopy>,
+    span_copies: Vec<SpanCopy>,
     disks: BTreeMap<u16, Disk>,
 }
 
 impl Tables {
     fn add(&mut self, record: &Path, run: &Run, shift: Micros, into: &Path) -> Result<()> {
         // A host that lost power has read no file back, and saved no signings.
-        if SealedCopy::path(record).exists() {
-            for mut copy in read_table::<SealedCopy>(record)? {
-                copy.shift(shift);
-                self.sealed.push(copy);
-            }
-        }
+        self.sealed.extend(shifted(record, shift)?);
+        self.span_copies.extend(shifted::<SpanCopy>(record, shift)?);
         if Signed::path(record).exists() {
             self.signed
                 .extend(read_table(record)?.into_iter().map(|it| Signed { host: run.host.clone(), ..it }));
@@ -117,6 +116,13 @@ impl Tables {
         }
         Ok(())
     }
+}
+
+/// No rows if the table is missing.
+fn shifted<T: Table>(record: &Path, shift: Micros) -> Result<Vec<T>> {
+    let mut rows: Vec<T> = if T::path(record).exists() { read_table(record)? } else { Vec::new() };
+    rows.iter_mut().for_each(|row| row.shift(shift));
+    Ok(rows)
 }
 
 /// `shift` turns the part's times into the whole's.

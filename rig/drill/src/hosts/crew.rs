@@ -26,6 +26,8 @@ const MEET_LIMIT: Duration = Duration::from_secs(600);
 pub enum Stage {
     #[default]
     Starting,
+    /// Its gateways have their unsealed readings.
+    Written,
     Steady,
     Drained,
     /// Its simulator has completed its record.
@@ -67,6 +69,7 @@ struct Answer {
     answered: Micros,
     cue: Cue,
     zero: Option<Micros>,
+    wall_step_us: Option<i64>,
     /// The next resolved fault: its place in the order of resolving, its index and its target.
     resolved: Option<(usize, usize, Resolved)>,
 }
@@ -77,6 +80,7 @@ struct State {
     cue: Cue,
     /// On the first host's clock.
     zero: Option<Micros>,
+    wall_step_us: Option<i64>,
     resolved: Vec<(usize, Resolved)>,
     offset: Offset,
     answered_at: Option<Micros>,
@@ -134,6 +138,15 @@ impl Crew {
 
     pub fn cue(&self) -> Cue {
         self.state().cue
+    }
+
+    pub fn step_wall_clocks(&self, by_us: i64) {
+        self.state().wall_step_us = Some(by_us);
+    }
+
+    /// What all servers add to their wall clocks, once the first host has said.
+    pub fn wall_step_us(&self) -> Option<i64> {
+        self.state().wall_step_us
     }
 
     pub fn start_at(&self, zero: Micros) {
@@ -196,6 +209,7 @@ impl Line {
                 answered: now(),
                 cue: state.cue,
                 zero: state.zero,
+                wall_step_us: state.wall_step_us,
                 resolved,
             };
             self.send(b"answer", &answer, from);
@@ -227,6 +241,7 @@ impl Line {
                 state.answered_at = Some(received);
                 state.cue = answer.cue.max(state.cue);
                 state.zero = state.zero.or(answer.zero);
+                state.wall_step_us = state.wall_step_us.or(answer.wall_step_us);
                 if let Some((_, fault, target)) =
                     answer.resolved.filter(|next| next.0 == state.resolved.len())
                 {

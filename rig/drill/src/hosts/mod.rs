@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 pub use collect::collect;
-use nordlicht_record::past::History;
+use nordlicht_record::past::{History, Unsealed};
 use nordlicht_runtime::{ClusterDir, provision, random};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,7 @@ struct Prepared {
     script: Script,
     hosts: Hosts,
     history: Option<History>,
+    unsealed: Option<Unsealed>,
     crew_key: [u8; 32],
     root_keys: String,
 }
@@ -49,11 +50,13 @@ pub fn prepare(scenario: &Path, hosts: &Path, out: &Path) -> Result<ExitCode> {
     provision(&rig::loopback_spec(&script.scenario)?, scratch.path())?;
     let root_keys = fs::read_to_string(scratch.path().join(ROOT_KEYS))?;
     let history = play::past::until_now(&script.scenario)?;
+    let unsealed = play::past::unsealed::until_now(&script.scenario)?;
     let prepared = Prepared {
         version: env!("CARGO_PKG_VERSION").into(),
         script,
         hosts,
         history,
+        unsealed,
         crew_key: random(),
         root_keys,
     };
@@ -71,7 +74,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
     let hint = || {
         format!("cannot read {}; with --host, give the folder that `nordlicht prepare` made", path.display())
     };
-    let Prepared { version, script, hosts, history, crew_key, root_keys } =
+    let Prepared { version, script, hosts, history, unsealed, crew_key, root_keys } =
         serde_json::from_slice(&fs::read(&path).with_context(hint)?).with_context(hint)?;
     ensure!(
         version == env!("CARGO_PKG_VERSION"),
@@ -107,6 +110,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
         me,
         machine,
         history,
+        unsealed,
         crew,
         cluster,
         folders: &folders,

@@ -87,7 +87,9 @@ impl Claims {
             past: setup
                 .history
                 .iter()
-                .flat_map(|it| it.windows_in(0..u64::MAX).step_by(7))
+                .flat_map(|it| it.windows_in(0..u64::MAX))
+                .chain(setup.unsealed.iter().flat_map(|it| it.windows_in(0..u64::MAX)))
+                .step_by(7)
                 .map(Window)
                 .collect(),
             draws,

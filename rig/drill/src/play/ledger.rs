@@ -70,6 +70,7 @@ impl Ledger {
             cores: setup.machine.reserved.iter().map(group).collect(),
             recovery: Demands { live_again_s, drained_s, goodput_share, growth_mb },
             history: setup.history,
+            unsealed: setup.unsealed,
             repair_after_s: scenario.repair_after_s.map_or(REPAIR_AFTER_S, f64::ceil),
             ..Run::default()
         };

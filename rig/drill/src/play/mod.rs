@@ -25,7 +25,7 @@ use anyhow::{Context, Result};
 pub use damage::empty as empty_disk;
 pub use folders::{Folders, earlier_records};
 use nordlicht_core::NodeId;
-use nordlicht_record::past::History;
+use nordlicht_record::past::{History, Unsealed};
 use nordlicht_runtime::{ClusterDir, provision};
 use nordlicht_scenario::Scenario;
 use nordlicht_simulator::Threads;
@@ -87,6 +87,7 @@ pub struct Setup<'a> {
     pub me: usize,
     pub machine: Machine,
     pub history: Option<History>,
+    pub unsealed: Option<Unsealed>,
     pub crew: Crew,
     pub cluster: ClusterDir,
     pub folders: &'a Folders,
@@ -113,6 +114,7 @@ pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
         me: 0,
         machine,
         history: past::until_now(scenario)?,
+        unsealed: past::unsealed::until_now(scenario)?,
         crew: Crew::alone(),
         cluster,
         folders: &folders,

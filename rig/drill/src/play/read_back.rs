@@ -85,14 +85,17 @@ pub fn windows(watch: &mut Watch, aggregators: &[usize], range: Range<Window>, s
 /// Adds to the record's minutes of the past what each of `aggregators` makes of them: all in minutes, and a few
 /// from the finer steps.
 pub fn past_minutes(setup: &Setup, client: &Client, aggregators: &[usize]) -> Result<()> {
-    let Some(history) = setup.history else { return Ok(()) };
+    // Unsealed readings end within a minute.
+    let unsealed = setup.unsealed.map(|it| (Step::Second, it.from_window, it.until_window));
+    let history = setup.history.map(|it| (Step::Minute, it.from_window, it.until_window));
+    let Some((step, from, until)) = history.or(unsealed) else { return Ok(()) };
     let mut rows: Vec<PastMinute> = read_table(&setup.folders.record)?;
     let draws = Draws::new(setup.script.scenario.seed, "minutes");
     let few =
         (0..FINE_MINUTES).map(|index| Window(rows[draws.below(index, rows.len() as u64) as usize].window));
-    let finer = few.flat_map(|from| [Step::Window, Step::Second].map(|step| (step, from..from.plus(MINUTE))));
-    let all = (Step::Minute, Window(history.from_window)..Window(history.until_window));
-    let queries: Vec<_> = [all].into_iter().chain(finer).collect();
+    let minute = |from: Window| from..from.plus(MINUTE).min(Window(until));
+    let finer = few.flat_map(|from| [Step::Window, Step::Second].map(|step| (step, minute(from))));
+    let queries: Vec<_> = [(step, Window(from)..Window(until))].into_iter().chain(finer).collect();
     let ask = |index: usize| {
         let mut rows = Vec::new();
         for (step, range) in &queries {
@@ -118,6 +121,21 @@ pub fn past_minutes(setup: &Setup, client: &Client, aggregators: &[usize]) -> Re
     rows.extend(answers.iter().flatten().flatten());
     write_table(&setup.folders.record, &rows)?;
     answers.into_iter().try_for_each(|answer| answer.map(drop))
+}
+
+/// Whether every aggregator has got all the unsealed windows from the gateways, as if it had run when they were new.
+pub fn has_unsealed(setup: &Setup, client: &Client) -> bool {
+    let Some(unsealed) = setup.unsealed else { return true };
+    let written =
+        unsealed.windows_in(0..u64::MAX).count() as u64 * u64::from(setup.script.scenario.fleet.devices);
+    (0..client.urls().len()).all(|index| {
+        let (range, mut counted) = (Window(unsealed.from_window)..Window(unsealed.until_window), 0);
+        let add = |windows: &[Aggregate]| {
+            counted += windows.iter().filter(|it| !it.stale).map(|it| it.revision).sum::<u64>();
+            Ok(())
+        };
+        each_page(&client.only(index), Scope::Regions, range, Step::Second, add).is_ok() && counted >= written
+    })
 }
 
 fn each_page(
@@ -164,6 +182,7 @@ pub fn local_storage(setup: &Setup) -> Result<()> {
 /// Every host reads those of its own gateways, once they have stopped. The first also reads the archive.
 pub fn sealed_files(setup: &Setup) -> Result<()> {
     nordlicht_judge::read_sealed(&setup.folders.record, &gateways_here(setup))?;
+    nordlicht_judge::read_unsealed(&setup.folders.record, &gateways_here(setup))?;
     let Some(archive) = archive(setup)? else { return Ok(()) };
     nordlicht_judge::read_archive(&setup.folders.record, &archive).context("cannot read the archive back")
 }
@@ -183,8 +202,8 @@ pub fn remote_storage(setup: &Setup) -> Result<BTreeMap<u16, String>> {
         ensure!(node.is_some_and(|node| node.state != NodeState::Down), "it is down");
         ensure!(!aggregators.is_empty(), "no aggregator answers");
         let data = setup.cluster.path.join(format!("fetched/{gateway}"));
-        let windows = Window(setup.history.map_or(0, |history| history.until_window))
-            ..Window::of_ms(nodes.time).plus(1);
+        let past_until = setup.history.map(|it| it.until_window).or(setup.unsealed.map(|it| it.until_window));
+        let windows = Window(past_until.unwrap_or(0))..Window::of_ms(nodes.time).plus(1);
         fetch(&aggregators[aggregator % aggregators.len()], gateway, feeders, &windows, &data)?;
         Ok(GatewayFolder { gateway, data, witness: None })
     };

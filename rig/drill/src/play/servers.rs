@@ -12,6 +12,7 @@ use nix::sys::signal::Signal;
 use nordlicht_core::NodeId;
 use nordlicht_runtime::{ClusterDir, Faults, Party};
 use nordlicht_scenario::{DiskAtRestart, Draws};
+use nordlicht_wire::Window;
 
 use super::{Setup, damage};
 use crate::rig::machine::Place;
@@ -93,7 +94,11 @@ impl<'a> Servers<'a> {
             let mut server = Server {
                 node,
                 place: setup.machine.place(node),
-                healthy: distances(setup, node),
+                healthy: Faults {
+                    wall_step_us: setup.crew.wall_step_us().unwrap_or(0),
+                    backdated_to_us: setup.unsealed.map(|it| Window(it.from_window).start_ms() * 1000),
+                    ..distances(setup, node)
+                },
                 running: None,
                 strikes: BTreeMap::new(),
                 damage: Vec::new(),
@@ -107,6 +112,15 @@ impl<'a> Servers<'a> {
             servers.insert(node, server);
         }
         Ok(Self { cluster, logs: logs.to_owned(), servers, measured: Instant::now() })
+    }
+
+    /// The cluster has been founded, and has checked every gateway.
+    pub fn end_backdating(&mut self) -> Result<()> {
+        for server in self.servers.values_mut().filter(|it| it.healthy.backdated_to_us.is_some()) {
+            server.healthy.backdated_to_us = None;
+            server.tell_wrappers(self.cluster)?;
+        }
+        Ok(())
     }
 
     /// Does nothing if the node is on another host.

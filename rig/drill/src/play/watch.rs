@@ -45,7 +45,7 @@ pub struct Watch {
     causes: BufWriter<File>,
     /// The window in progress when the first and the latest status came, with the time of each.
     pub windows_seen: Option<[(Micros, Window); 2]>,
-    /// What is heard of earlier windows is not kept, since the fleet was not enrolled yet.
+    /// What is heard of earlier windows is not kept, since the fleet was not enrolled yet, or they are of the past.
     pub enrolled_from: Window,
 }
 
@@ -70,8 +70,8 @@ impl Watch {
         let table = TableWriter::create(&setup.folders.record)?;
         let mut causes = BufWriter::new(File::create(setup.folders.logs.join("stale.csv"))?);
         writeln!(causes, "at_us,aggregator,scope,id,window,cause")?;
-        let enrolled_from =
-            if crate::rig::enrols(&setup.script.scenario) { Window::NEVER } else { Window(1) };
+        let own_from = Window(setup.unsealed.map_or(1, |unsealed| unsealed.until_window));
+        let enrolled_from = if crate::rig::enrols(&setup.script.scenario) { Window::NEVER } else { own_from };
         Ok(Self {
             client,
             regions: fleet.regions,

@@ -48,7 +48,7 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
 
 /// Whether the fleet is enrolled once the cluster is up. One with a past must have been there from the start.
 pub fn enrols(scenario: &Scenario) -> bool {
-    scenario.fleet.ids == Ids::Scattered && scenario.history.is_none()
+    scenario.fleet.ids == Ids::Scattered && scenario.history.is_none() && scenario.unsealed.is_none()
 }
 
 /// With the wrappers that carry out faults, and with the archive that the environment names, if any.

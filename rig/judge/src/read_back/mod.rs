@@ -7,6 +7,7 @@ mod archived;
 mod fsyncs;
 mod sealed;
 mod union;
+mod unsealed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ pub(crate) use self::archived::COPIES as ARCHIVE_COPIES;
 use self::fsyncs::Fsyncs;
 pub use self::sealed::{read_archive, read_sealed};
 use self::union::{Holder, Union};
+pub use self::unsealed::read_unsealed;
 
 pub struct GatewayFolder {
     pub gateway: u16,
@@ -61,8 +63,10 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder], archive: Option<&Arc
     let logs: Vec<_> = gateways.par_iter().map(open).collect::<Result<_, _>>()?;
 
     let mut jobs: BTreeMap<(FeederId, Span), Job> = BTreeMap::new();
+    // Earlier readings are left to `read_unsealed`.
+    let own_from = Span::of(Window(run.unsealed.map_or(0, |unsealed| unsealed.until_window)));
     for log in &logs {
-        for block in &log.blocks {
+        for block in log.blocks.iter().filter(|block| block.span >= own_from) {
             jobs.entry((block.feeder, block.span)).or_default().blocks.push((log, block));
         }
     }

@@ -1,7 +1,7 @@
 //! The past counts as acked.
 
 use nordlicht_judge::Verdict;
-use nordlicht_record::past::{History, PastFile, PastMinute, SealedCopy};
+use nordlicht_record::past::{History, PastFile, PastMinute, PastSpan, SealedCopy, SpanCopy, Unsealed};
 use nordlicht_record::servers::Disk;
 use nordlicht_record::{Fault, Numbers, Record};
 
@@ -98,4 +98,53 @@ fn a_file_counts_until_the_fault_that_took_it() {
         verdict.report.violations.false_health
     };
     assert_eq!([3500, 5500, 6500].map(false_health), [0, 1, 0]);
+}
+
+/// With one span of feeder 0 in the logs of gateways 2 and 3, just before the run.
+fn with_unsealed(doctor: impl FnOnce(&mut Record)) -> Vec<(&'static str, u64)> {
+    found(&with_past(|record| {
+        let until_window = record.stored.iter().map(|it| it.window).min().unwrap();
+        let window = until_window - 50;
+        let unsealed = Unsealed { horizon_from_window: window, until_window, ..Unsealed::default() };
+        (record.run.history, record.run.unsealed) = (None, Some(unsealed));
+        (record.past_files, record.sealed) = Default::default();
+        let (gateways, readings, checksum) = (Numbers(vec![2, 3]), 50, 7);
+        record.past_spans = vec![PastSpan { feeder: 0, window, gateways, readings, checksum }];
+        let copy = |gateway| SpanCopy { gateway, window, readings, checksum, ..SpanCopy::default() };
+        record.span_copies = vec![copy(2), copy(3)];
+        doctor(record);
+    }))
+}
+
+#[test]
+fn each_unsealed_span_ends_whole_on_two_gateways_and_once_on_each() {
+    assert_eq!(with_unsealed(|_| {}), []);
+    assert_eq!(with_unsealed(|record| record.span_copies[0].readings = 49), [("lost", 50)]);
+    assert_eq!(with_unsealed(|record| record.span_copies[0].checksum = 8), [("lost", 50), ("invented", 1)]);
+    let third = |change: fn(&mut SpanCopy)| {
+        with_unsealed(|record| {
+            record.span_copies.push(SpanCopy { gateway: 0, ..record.span_copies[0] });
+            change(&mut record.span_copies[2]);
+        })
+    };
+    assert_eq!(third(|it| it.readings = 20), []);
+    assert_eq!(third(|it| it.readings = 53), [("double_counted", 3)]);
+    assert_eq!(third(|it| it.window -= 50), [("invented", 50)]);
+    let in_one_site = with_unsealed(|record| (record.run.sites, record.span_copies[1].gateway) = (2, 0));
+    assert_eq!(in_one_site, [("lost", 50)]);
+}
+
+#[test]
+fn a_dead_gateways_unsealed_spans_are_refilled_and_not_claimed_before() {
+    let dead = |refilled_ms: Option<i64>| {
+        with_unsealed(|record| {
+            kill_for_good(record, &["gateway:2"]);
+            let heir = |ms| SpanCopy { gateway: 0, synced_us: Some(ms * 1000), ..record.span_copies[0] };
+            record.span_copies.extend(refilled_ms.map(heir));
+            record.claims.extend(refilled_ms.map(|_| claim(4000, &[], "")));
+        })
+    };
+    assert_eq!(dead(None), [("lost", 50)]);
+    assert_eq!(dead(Some(3900)), []);
+    assert_eq!(dead(Some(4100)), [("false_health", 1)]);
 }

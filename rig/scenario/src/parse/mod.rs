@@ -11,7 +11,7 @@ use nordlicht_core::Role;
 use table::{Result, Source, Table};
 use toml::de::DeTable;
 
-use crate::{Cluster, CoreGroup, History, Recovery, Scenario};
+use crate::{Cluster, CoreGroup, History, Recovery, Scenario, Unsealed};
 
 /// One day.
 const MAX_SECONDS: f64 = 86_400.0;
@@ -35,6 +35,7 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
         "retention_s",
         "repair_after_s",
         "history",
+        "unsealed",
         "cluster",
         "cores",
         "recovery",
@@ -48,6 +49,12 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
     let retention_s = top.within("retention_s", 600..=MAX_SECONDS as u64)?;
     let repair_after_s = top.within("repair_after_s", 0.0..=30.0 * MAX_SECONDS)?;
     let history = top.table("history")?.as_ref().map(history).transpose()?;
+    let unsealed = top.table("unsealed")?.as_ref().map(unsealed).transpose()?;
+    top.ensure(
+        history.is_none() || unsealed.is_none(),
+        "unsealed",
+        "give `history` or `unsealed`, not both",
+    )?;
     let cluster = cluster(&top.need("cluster", Table::table)?)?;
     let cores = top.table("cores")?.as_ref().map_or(Ok(Vec::new()), cores)?;
     let fleet = fleet::fleet(&top.need("fleet", Table::table)?, seed)?;
@@ -58,6 +65,7 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
         retention_s,
         repair_after_s,
         history,
+        unsealed,
         cluster,
         cores,
         recovery: Recovery::default(),
@@ -90,6 +98,17 @@ fn history(table: &Table) -> Result<History> {
     table.allow(&["hours", "every_s"])?;
     let hours = table.need_within("hours", 0.0001..=24.0 * 366.0)?;
     Ok(History { hours, every_s: table.within("every_s", 0.2..=MAX_SECONDS)? })
+}
+
+fn unsealed(table: &Table) -> Result<Unsealed> {
+    table.allow(&["horizon_s", "period_s"])?;
+    let seconds = |key: &str, range| {
+        let seconds: u64 = table.need_within(key, range)?;
+        table.ensure(seconds.is_multiple_of(10), key, format!("`{key}` must be a multiple of 10"))?;
+        Ok(seconds)
+    };
+    let horizon_s = seconds("horizon_s", 10..=Unsealed::HORIZON_S)?;
+    Ok(Unsealed { horizon_s, period_s: seconds("period_s", 0..=Unsealed::PERIOD_S)? })
 }
 
 fn cluster(table: &Table) -> Result<Cluster> {

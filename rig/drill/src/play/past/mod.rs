@@ -1,6 +1,7 @@
 //! A scenario's `history`: each host writes its own nodes' share, and the first notes what all must add up to.
 
 mod readings;
+pub mod unsealed;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -100,14 +101,7 @@ impl Past<'_> {
             let copies = file.holders.iter().filter(|gateway| disks.contains_key(gateway)).count();
             devices * copies * self.windows(file.id.windows()).count()
         };
-        let least = files.iter().map(readings_here).sum::<usize>() as f64 * LEAST_BYTES_EACH;
-        let free = disk.space()?.free as f64;
-        ensure!(
-            least < free,
-            "the history needs over {:.1} GB here, and {:.1} are free; shorten it, or give --data a larger disk",
-            least / 1e9,
-            free / 1e9
-        );
+        need_room(&**disk, files.iter().map(readings_here).sum::<usize>() as f64 * LEAST_BYTES_EACH)?;
         let range = Window(self.history.from_window)..Window(self.history.until_window);
         past::write(placements, &disks, range, |feeders, span| {
             let (mut encoder, mut rows) = (Encoder::default(), Vec::new());
@@ -154,6 +148,17 @@ impl Past<'_> {
         write_table(&self.setup.folders.record, &files.concat())?;
         Ok(write_table(&self.setup.folders.record, &minutes.concat())?)
     }
+}
+
+fn need_room(disk: &dyn Disk, bytes: f64) -> Result<()> {
+    let free = disk.space()?.free as f64;
+    ensure!(
+        bytes < free,
+        "the past needs over {:.1} GB here, and {:.1} are free; shorten it, or give --data a larger disk",
+        bytes / 1e9,
+        free / 1e9
+    );
+    Ok(())
 }
 
 fn entry(row: &Row) -> Entry {

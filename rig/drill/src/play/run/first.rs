@@ -24,6 +24,8 @@ const WARM_UP_HOSTS: Micros = 600 * SECOND;
 const SETTLE: Micros = 10 * SECOND;
 /// Readings, at a rate somewhat below the one that the judge demands.
 const REPAIRED_PER_US: u64 = 8;
+/// What a dead gateway had beyond the horizon is sealed once it has been away for 20 s.
+const SEALED_WITHIN: Micros = 30 * SECOND;
 const READ_WITHIN_S: u64 = 120;
 /// How far a status's window may lag: it settles up to 900 ms after its end, and its owner may be slow to answer.
 const BEHIND_WINDOWS: u64 = 15;
@@ -57,10 +59,17 @@ impl Drill<'_> {
         let alone = self.setup.parts.len() == 1;
         let aggregators = self.scenario.cluster.aggregators;
         let trouble = |drill: &Self, health| drill.view.trouble(aggregators, health);
-        self.wait(now() + if alone { WARM_UP } else { WARM_UP_HOSTS }, |drill| {
-            trouble(drill, Health::Ready).is_none()
-        })?;
+        let limit = now() + if alone && self.setup.unsealed.is_none() { WARM_UP } else { WARM_UP_HOSTS };
+        self.wait(limit, |drill| trouble(drill, Health::Ready).is_none())?;
         trouble(self, Health::Ready).map_or(Ok(()), |cause| bail!("the cluster did not come up: {cause}"))?;
+        if self.setup.unsealed.is_some() {
+            self.ledger.say("waiting for the aggregators to have the unsealed windows");
+            let client = self.watch.as_ref().context("the first host watches")?.client.clone();
+            while !read_back::has_unsealed(self.setup, &client) {
+                ensure!(now() < limit, "the aggregators have not got the unsealed windows");
+                self.wait(now() + SECOND / 2, |_| false)?;
+            }
+        }
 
         self.set_laws()?;
         if crate::rig::enrols(self.scenario) {
@@ -168,12 +177,17 @@ impl Drill<'_> {
         self.claims.take().map_or(Ok(()), |claims| claims.finish(&aggregators, &self.setup.folders.record))
     }
 
-    /// How long the drill waits for the past to be copied again, if the scenario asks for that to be soon.
+    /// How long the drill waits for the past to be copied again: a sealed one only if the scenario asks for that to be soon.
     fn repair_time(&self) -> Micros {
+        let devices = u64::from(self.scenario.fleet.devices);
+        if let Some(unsealed) = self.setup.unsealed {
+            let copies = 2 * unsealed.windows_in(0..u64::MAX).count() as u64 * devices;
+            let of_one_gateway = copies / u64::from(self.scenario.cluster.gateways);
+            return SEALED_WITHIN + (of_one_gateway / REPAIRED_PER_US) as Micros;
+        }
         let soon = self.scenario.repair_after_s.filter(|&seconds| seconds <= self.scenario.duration_s);
         let (Some(history), Some(after_s)) = (self.setup.history, soon) else { return 0 };
-        let readings =
-            history.windows_in(0..u64::MAX).count() as u64 * u64::from(self.scenario.fleet.devices);
+        let readings = history.windows_in(0..u64::MAX).count() as u64 * devices;
         micros(after_s) + (readings / REPAIRED_PER_US) as Micros
     }
 

@@ -73,6 +73,13 @@ pub fn run(setup: &Setup) -> Result<()> {
         past::write(setup, history).inspect_err(|_| give_up(crew))?;
         ledger.say(&format!("wrote it in {:.1} s", (now() - since) as f64 / 1e6));
     }
+    if let Some(unsealed) = setup.unsealed.filter(|_| crew.cue() < Cue::Play) {
+        let since = now();
+        ledger.say("writing the unsealed readings");
+        past::unsealed::write(setup, unsealed).inspect_err(|_| give_up(crew))?;
+        ledger.say(&format!("wrote them in {:.1} s", (now() - since) as f64 / 1e6));
+        past::unsealed::set_clocks_back(setup, unsealed).inspect_err(|_| give_up(crew))?;
+    }
     machine::keep_to(setup.machine.for_servers())?;
     let mut drill = Drill {
         setup,
@@ -209,6 +216,7 @@ impl Drill<'_> {
         let cue = self.crew.cue();
         match self.followed {
             Cue::WarmUp if cue >= Cue::Attach && cue < Cue::Leave => {
+                self.servers.end_backdating()?;
                 if !self.part.feeders.is_empty() {
                     ensure!(cue == Cue::Attach, "a host with a simulator can't join a drill that has begun");
                     let plan = Plan {
