@@ -6,6 +6,8 @@ use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_lease::{LONGEST_TAKEOVER, Lease, TERM};
 use nordlicht_wire::{Epoch, MAX_HOLD_MS};
 
+use crate::drift::Motion;
+
 /// A device gets six tries before its hold ends. A fleet's mobile links lose five in a row every few hours.
 const RENEWAL: Duration = Duration::from_millis(315);
 /// Each region renews at its own point of that period, so that the fleet's deliveries don't come in bursts.
@@ -19,6 +21,8 @@ const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 const CHANGE_GAP: Duration = Duration::from_millis(20);
 /// A smaller change of the activation waits for a renewal. It is 2 mHz under the default law.
 const LEAST_CHANGE: u16 = 11;
+/// A larger change is no part of a drift. It is what 1 Hz a second adds within that gap, with a digest to spare.
+const LARGEST_DRIFT: u16 = 170;
 /// While the estimate moves this much inside the deadband, the true frequency may be ahead of it and outside.
 /// If that then steps back, devices are owed a command, though the activation never left zero.
 const STIR_MHZ: u16 = 6;
@@ -26,8 +30,10 @@ const STIR_MHZ: u16 = 6;
 const OUTDATED_MHZ: u16 = 25;
 /// A change is said again after this long, for the devices that lost it.
 const REPEAT: Duration = Duration::from_millis(40);
-/// In a region of fewer devices, those can be more than one in a hundred, so there it is said again at once.
-const FEW_DEVICES: u32 = 1000;
+/// A device that has lost one command of a drift is only a few millihertz behind, and the next mostly comes sooner.
+pub const DRIFT_REPEAT: Duration = Duration::from_millis(125);
+/// In a region of fewer devices, over one in a hundred can lose a change, so there it is said again at once.
+pub const FEW_DEVICES: u32 = 1000;
 const QUICK_REPEAT: Duration = Duration::from_millis(2);
 /// A command with less of the lease ahead of it expires before it reaches slow devices.
 pub const AMPLE_LEASE: Duration = TERM.saturating_sub(Duration::from_millis(60));
@@ -55,9 +61,25 @@ pub struct Content {
     /// The frequency against which devices check the response.
     pub answers_mhz: u16,
     pub quota: u8,
+    /// FFR has fired and still gives.
+    pub is_held: bool,
+    pub motion: Motion,
 }
 
 impl Content {
+    /// Whether only a gradual move of the frequency sets it apart from `before`.
+    fn has_drifted(self, before: Self) -> bool {
+        let rest = |it: Self| (it.activation.is_some(), it.quota, it.is_held);
+        self.motion != Motion::Sudden
+            && rest(self) == rest(before)
+            && self.keeps_offset(before)
+            && self.parts[0].abs_diff(before.parts[0]) < LARGEST_DRIFT
+    }
+
+    fn keeps_offset(self, before: Self) -> bool {
+        self.parts[1].abs_diff(before.parts[1]) < LEAST_CHANGE
+    }
+
     /// By how much it changes an activation of `before`, if it differs enough to be sent for its own sake.
     fn change(self, before: Self) -> Option<u16> {
         let (Some(new), Some(old)) = (self.activation, before.activation) else {
@@ -84,7 +106,8 @@ struct Sent {
     content: Content,
     is_limited: bool,
     is_short_lived: bool,
-    is_change: bool,
+    /// For a change: after how long it is said again.
+    repeat: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -113,13 +136,22 @@ impl Pace {
         };
         let (age, (changed_at, changed_by)) = (now.since(last.at), self.changed);
         let is_change_due = match content.change(last.content) {
+            Some(_)
+                if content.motion == Motion::Led
+                    && last.content.motion == Motion::Led
+                    && content.has_drifted(last.content) =>
+            {
+                now.since(changed_at) >= CHANGE_GAP
+            }
             // A step may show in stages. The rest of it goes at once, if the first stages may be the lesser half. A
             // steady ramp adds less than this within the gap.
             Some(change) => match now.since(changed_at) {
                 since if since < CHANGE_GAP / 3 => change > changed_by / 2,
                 since => since >= CHANGE_GAP || change > changed_by,
             },
-            None => last.is_change && age >= if self.is_small { QUICK_REPEAT } else { REPEAT },
+            None => last
+                .repeat
+                .is_some_and(|it| age >= if content.motion == Motion::Sudden { it.min(REPEAT) } else { it }),
         };
         if is_change_due || (last.is_short_lived && lease.until.since(now) >= AMPLE_LEASE) {
             return Some(Reason::Change);
@@ -139,14 +171,24 @@ impl Pace {
 
     pub fn on_sent(&mut self, now: Mono, lease: Lease, content: Content, is_limited: bool) {
         let change = self.last.as_ref().map_or(Some(0), |last| content.change(last.content));
+        let before = self.last.as_ref().map(|last| last.content);
         if let Some(change) = change {
             let earlier = if now.since(self.changed.0) < CHANGE_GAP { self.changed.1 } else { 0 };
             // Nothing may hold back an emergency stop.
-            self.changed = (now, earlier.saturating_add(change).min(u16::MAX - 1));
+            let size = earlier.saturating_add(change).min(u16::MAX - 1);
+            // A lead, and its end, make a change larger. So such a change holds back no step.
+            let has_led = before.is_some_and(|before| {
+                [before.motion, content.motion].contains(&Motion::Led) && content.keeps_offset(before)
+            });
+            self.changed = (now, if has_led { 0 } else { size });
         }
-        let (is_short_lived, is_change) = (lease.until.since(now) < AMPLE_LEASE, change.is_some());
-        self.last =
-            Some(Sent { at: now, epoch: lease.epoch, content, is_limited, is_short_lived, is_change });
+        let repeat = change.map(|_| match before {
+            _ if self.is_small => QUICK_REPEAT,
+            Some(before) if content.has_drifted(before) => DRIFT_REPEAT,
+            _ => REPEAT,
+        });
+        let is_short_lived = lease.until.since(now) < AMPLE_LEASE;
+        self.last = Some(Sent { at: now, epoch: lease.epoch, content, is_limited, is_short_lived, repeat });
     }
 }
 
@@ -154,8 +196,15 @@ impl Pace {
 mod tests {
     use super::*;
 
-    const CALM: Content =
-        Content { activation: Some(0), parts: [0; 2], frequency_mhz: 50_000, answers_mhz: 50_000, quota: 16 };
+    const CALM: Content = Content {
+        activation: Some(0),
+        parts: [0; 2],
+        frequency_mhz: 50_000,
+        answers_mhz: 50_000,
+        quota: 16,
+        is_held: false,
+        motion: Motion::Sudden,
+    };
 
     /// The milliseconds at which commands go out in two seconds, after the first and its repeat.
     fn commands_of(devices: u32, content: impl Fn(u64) -> Content) -> Vec<u64> {
@@ -211,6 +260,36 @@ mod tests {
         let parts = |ms| [if ms < 100 { 1000 } else { 444 }, 900];
         let sent = commands_of(10_000, |ms| Content { activation: Some(1000), parts: parts(ms), ..CALM });
         assert_eq!(sent[0], 100);
+    }
+
+    /// A drift whose aim moves every 90 ms, until 900 ms.
+    fn led(ms: u64) -> Content {
+        let response = 100 + 35 * (ms.min(900) / 90) as i16;
+        Content { activation: Some(response), parts: [response, 0], motion: Motion::Led, ..CALM }
+    }
+
+    #[test]
+    fn only_the_last_command_of_a_drift_is_repeated() {
+        assert_eq!(
+            commands_of(10_000, led)[..12],
+            [90, 180, 270, 360, 450, 540, 630, 720, 810, 900, 1025, 1260]
+        );
+    }
+
+    #[test]
+    fn whatever_is_no_drift_goes_at_once_just_after_a_drifts_command_and_is_soon_repeated() {
+        let drifted = led(181);
+        let moved = |by: i16| Content { activation: Some(170 + by), parts: [170 + by, 0], ..drifted };
+        for news in [
+            Content { motion: Motion::Sudden, ..moved(12) },
+            Content { is_held: true, ..moved(12) },
+            moved(200),
+            Content { activation: Some(182), parts: [170, 12], ..drifted },
+            Content { activation: None, parts: [0; 2], ..drifted },
+        ] {
+            let sent = commands_of(10_000, |ms| if ms < 181 { led(ms) } else { news });
+            assert_eq!(sent[..4], [90, 180, 181, 221], "{news:?}");
+        }
     }
 
     #[test]

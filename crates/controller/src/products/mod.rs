@@ -8,7 +8,7 @@ mod recharge;
 
 use nordlicht_core::message::power::Activations;
 use nordlicht_core::products::{Activated, Capacity, Committed, NOMINAL_MHZ, Product};
-use nordlicht_core::settings::{Dispatch, RegionSettings};
+use nordlicht_core::settings::{Dispatch, Droop, RegionSettings};
 use nordlicht_core::{ClusterTime, Settings};
 use nordlicht_wire::RegionId;
 
@@ -99,6 +99,20 @@ impl Call {
         }
         state.recharge = Default::default();
         Self::default()
+    }
+
+    /// The same, with the response to a frequency so far beyond the estimate. That starts no response and reverses none.
+    /// What the products are logged to ask stays that of the estimate.
+    pub fn led_by(self, lead_mhz: i16, droop: Droop) -> Self {
+        let Some(estimate_mhz) = self.frequency_mhz.filter(|_| lead_mhz != 0) else { return self };
+        let aim_mhz = estimate_mhz.saturating_add_signed(lead_mhz);
+        let led = |present: i64, ahead: i64| if ahead.signum() == present.signum() { ahead } else { 0 };
+        let present_w = self.unheld_w();
+        Self {
+            droop: led(self.droop.into(), droop.activation(aim_mhz).into()) as i16,
+            response_w: self.response_w - present_w + led(present_w, self.committed.response_w(aim_mhz)),
+            ..self
+        }
     }
 
     /// Whether the response is kept up as the frequency recovers.

@@ -216,3 +216,20 @@ fn without_an_estimate_nothing_answers_the_frequency_or_is_logged_as_given_and_a
     assert_eq!(Vec::from_iter(call.by_product().iter().map(|it| it.product)), [Product::AfrrUp]);
     assert_eq!(plant.response_mw([49_900]), [3]);
 }
+
+#[test]
+fn a_lead_moves_a_response_but_starts_none_reverses_none_and_fires_no_ffr() {
+    let led = |products: &[_], mhz, lead_mhz| {
+        let call = Plant::selling(products, 1).step(mhz);
+        let led = call.led_by(lead_mhz, Droop::default());
+        assert_eq!(led.by_product(), call.by_product());
+        (led.droop, led.response_w / 1000)
+    };
+    assert_eq!(
+        [led(&[], 49_962, 0), led(&[], 49_966, -4), led(&[], 49_980, -4)],
+        [(100, 0), (100, 0), (0, 0)]
+    );
+    let fcr_n = [(49_950, -4), (49_998, 4), (50_000, 4)].map(|(mhz, by)| led(&[(Product::FcrN, 1)], mhz, by));
+    assert_eq!(fcr_n, [(0, 540), (0, 0), (0, 0)]);
+    assert_eq!(led(&[(Product::Ffr, 5)], 49_602, -5), (0, 0));
+}

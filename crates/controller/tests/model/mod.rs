@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use nordlicht_controller::drift::Drift;
 use nordlicht_controller::estimator::Estimator;
 use nordlicht_controller::pace::{Content, Pace};
 use nordlicht_core::message::digest::{Digest, Vote};
@@ -114,6 +115,8 @@ pub struct World {
     /// All has been well for this long before time 0. After 2 s, the members of a large region rest.
     pub prelude_ms: u64,
     pub lets_rest: bool,
+    /// Commands follow a drift. Otherwise each answers the estimate, and any change counts as a step.
+    pub leads: bool,
     /// From this time on, no command reaches a meter.
     pub unheeded_ms: u64,
     /// If set, the results are those of a standby, whose estimate no meter is told. It hears nothing from the first
@@ -151,6 +154,7 @@ impl World {
             starts_ms: 0,
             restarts_ms: None,
             lets_rest: true,
+            leads: true,
             unheeded_ms: u64::MAX,
             standby: None,
             prelude_ms: if devices > MEMBERS { 2400 } else { 0 },
@@ -242,26 +246,40 @@ impl World {
 
     /// The activation last commanded at each millisecond, under the default law.
     pub fn commands(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> Vec<i16> {
-        let (mut pace, mut sent) = (Pace::default(), 0);
-        pace.configure(self.devices);
-        let command = |(ms, estimate): (u64, Option<i32>)| {
-            let Some(mhz) = estimate else { return sent };
-            let now = Mono(ms * 1000);
-            let lease = Lease { epoch: Epoch(1), until: now + TERM };
-            let content = Content {
-                answers_mhz: 50_000,
-                activation: Some(law(mhz)),
-                parts: [0; 2],
-                frequency_mhz: (50_000 + mhz) as u16,
-                quota: 0,
-            };
-            if pace.due(now, lease, content, false, Mono(0)).is_some() {
-                pace.on_sent(now, lease, content, false);
-                sent = law(mhz);
-            }
-            sent
+        let hold = |held: &mut i16, sent: Option<i16>| {
+            *held = sent.unwrap_or(*held);
+            Some(*held)
         };
-        (0..).zip(self.run(duration_ms, truth)).map(command).collect()
+        self.sent(&self.run(duration_ms, truth)).into_iter().scan(0, hold).collect()
+    }
+
+    /// The activation of the command that goes in each millisecond, if one does, for the estimates of [`Self::run`].
+    pub fn sent(&self, estimates: &[Option<i32>]) -> Vec<Option<i16>> {
+        let (mut pace, mut drift) = (Pace::default(), Drift::default());
+        pace.configure(self.devices);
+        drift.configure(if self.leads { self.devices } else { 0 }, Droop::default());
+        let command = |(ms, estimate): (u64, &Option<i32>)| {
+            let now = Mono(ms * 1000);
+            drift.follow(now, estimate.map(|mhz| (50_000 + mhz) as u16));
+            let (mhz, lease) = ((*estimate)?, Lease { epoch: Epoch(1), until: now + TERM });
+            let content = |drift: &Drift| {
+                let activation = if law(mhz) == 0 { 0 } else { law(mhz + i32::from(drift.lead_mhz())) };
+                Content {
+                    answers_mhz: 50_000,
+                    activation: Some(activation),
+                    parts: [activation, 0],
+                    frequency_mhz: (50_000 + mhz) as u16,
+                    quota: 0,
+                    is_held: false,
+                    motion: drift.motion(),
+                }
+            };
+            pace.due(now, lease, content(&drift), false, Mono(0))?;
+            drift.aim();
+            pace.on_sent(now, lease, content(&drift), false);
+            content(&drift).activation
+        };
+        (0..).zip(estimates).map(command).collect()
     }
 
     /// The milliseconds from a step until a command makes half of the change that the law asks.
@@ -423,7 +441,7 @@ impl World {
     }
 }
 
-fn law(mhz: i32) -> i16 {
+pub fn law(mhz: i32) -> i16 {
     Droop::default().activation((50_000 + mhz) as u16)
 }
 
