@@ -152,7 +152,7 @@ impl World {
     pub fn set_faults(&mut self, home: u32, faults: u8) {
         let held = self.network.lines[home as usize].held.cast_signed();
         self.hold(home, -held);
-        self.network.lines[home as usize].faults = faults;
+        self.network.change_line(home, |line| line.faults = faults);
         self.hold(home, held);
     }
 }

@@ -106,7 +106,7 @@ impl Home {
         let now = self.household.clock.read(now_us);
         self.claim_overload(world, index, now_us);
         self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));
-        world.network.lines[index as usize].rank = self.device.rank();
+        world.network.change_line(index, |line| line.rank = self.device.rank());
         world.network.check_gateway(index, self.device.attachment().map(|(_, path)| path.server));
         if self.device.next_wake() != planned || world.network.naps.has(index) {
             self.set_alarm(world, index, now_us);

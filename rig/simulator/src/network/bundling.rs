@@ -111,7 +111,8 @@ impl Network {
     pub(super) fn bundle<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
-        let is_new_link = frame.news && self.lines[frame.home as usize].set_heard_at(Some(frame.address));
+        let is_new_link =
+            frame.news && self.change_line(frame.home, |line| line.set_heard_at(Some(frame.address)));
         let server = *self.up.server(frame);
         self.at_concentrator(now_us, frame.concentrator, |concentrator, outlet| {
             concentrator.directory.learn(frame.home, kind, bytes);

@@ -1,27 +1,24 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
 use nordlicht_core::Mono;
-use nordlicht_runtime::{prefetch, prefetch_bytes};
+use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, Summons, frames};
 
 use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
-use super::stamps::Delivery;
+use super::spreading::{Columns, FAN_OUT_US, Wave};
 use super::{
-    ACK_BYTES, Arrival, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Naps, Network, Trips, fault,
+    ACK_BYTES, Arrival, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault,
 };
 use crate::wheel::Wheel;
 
 /// A napping voter gets a command on the real clock if its estimate is further than this from that of the last such.
 pub const ESTIMATE_STEP_MHZ: u16 = 3;
-const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
-
-/// A fan-out goes through its lines faster than the processor's own prefetcher does.
-const FETCHED_AHEAD: std::ops::Range<usize> = 2048..2049;
 
 pub(super) struct Links<'a> {
     pub lines: &'a mut [Line],
+    pub columns: &'a mut Columns,
     pub letters: &'a mut Letters,
     pub trips: &'a mut Trips,
 }
@@ -35,8 +32,9 @@ pub struct Downlinks {
     pub acks: Wheel<Frame<ACK_BYTES>>,
     /// Welcomes and routes.
     pub notices: Wheel<Frame<DOWN_BYTES>>,
-    /// Room for each link's place in one fan-out.
+    /// Room for each link's place in one fan-out, and for the links whose copies are unusual.
     places: Vec<u16>,
+    others: Vec<usize>,
 }
 
 impl Downlinks {
@@ -45,7 +43,7 @@ impl Downlinks {
         let commands = Wheel::new(now_us).with_room(2 * devices, (0, 0));
         let acks = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
         let notices = Wheel::new(now_us).with_room(devices / 4, Frame::new(0, &[]));
-        Self { known: Commands::default(), commands, acks, notices, places: Vec::new() }
+        Self { known: Commands::default(), commands, acks, notices, places: Vec::new(), others: Vec::new() }
     }
 
     pub fn overflows(&self) -> u64 {
@@ -58,7 +56,7 @@ impl Downlinks {
         sent_us: u64,
         home: u32,
         (kind, bytes): (Kind, &[u8]),
-        Links { lines, letters, trips }: &mut Links,
+        Links { lines, columns, letters, trips }: &mut Links,
     ) {
         let line = &mut lines[home as usize];
         let lost_under =
@@ -69,7 +67,7 @@ impl Downlinks {
         let saved = bytes.as_array().filter(|frame| Ack::saves(frame));
         trips.cross(
             line.link,
-            &mut line.last_down,
+            &mut columns.last_down[home as usize],
             sent_us,
             #[inline(always)]
             |Arrival { tick, .. }| match kind {
@@ -98,6 +96,7 @@ impl Downlinks {
             *home = concentrator.directory.addressee(Kind::Ack, ack);
             if let Some(home) = *home {
                 prefetch(&links.lines[home as usize]);
+                prefetch(&links.columns.last_down[home as usize]);
                 links.letters.prefetch_own(home);
             }
         }
@@ -125,61 +124,6 @@ impl Downlinks {
     }
 }
 
-/// One fan-out of a command.
-struct Wave {
-    id: CommandId,
-    first_home: u32,
-    sent_us: u64,
-    summons: Summons,
-    /// Its estimate must reach napping voters on the real clock.
-    is_news: bool,
-    may_wait: bool,
-}
-
-impl Wave {
-    /// Puts a copy on each line, which has its turn in the given place. It goes into `delivery` if it can wait for a stamp.
-    #[inline(never)]
-    fn spread(
-        &self,
-        lines: &mut [Line],
-        places: &[u16],
-        trips: &mut Trips,
-        naps: &Naps,
-        delivery: &mut Delivery,
-        on_real_clock: &mut Wheel<(u32, CommandId)>,
-    ) {
-        let Self { id, first_home, sent_us, summons, is_news, may_wait } = *self;
-        let mut filling = delivery.filling();
-        for (link, (line, &place)) in lines.iter_mut().zip(places).enumerate() {
-            prefetch_bytes(line, FETCHED_AHEAD);
-            let (home, mut waits) = (first_home + link as u32, may_wait);
-            if !line.is_heard() || line.faults & !fault::OVERLOAD != 0 || summons.is_member(line.rank) {
-                std::hint::cold_path();
-                if !(line.is_heard() && line.takes_commands()) {
-                    continue;
-                }
-                // A voter that this command may call for must be woken on time.
-                let is_summoned =
-                    summons.is_member(line.rank) && (is_news || !summons.rests(line.rank)) && naps.has(home);
-                waits &= line.faults & fault::HOLD == 0 && !is_summoned;
-            }
-            trips.cross(
-                line.link,
-                &mut line.last_down,
-                sent_us + FAN_OUT_US * u64::from(place),
-                #[inline(always)]
-                |Arrival { tick, is_held }| {
-                    // A device gets the commands that wait in the order of their fan-outs, and each only once.
-                    if !(waits && !is_held && filling.put(link, tick)) {
-                        std::hint::cold_path();
-                        on_real_clock.push(tick, (home, id));
-                    }
-                },
-            );
-        }
-    }
-}
-
 /// When a frame that a concentrator sends to a device gets onto the link, if ever.
 fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
     match fate(&concentrator.faults, Peer::Devices, true) {
@@ -192,14 +136,14 @@ fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
 impl Network {
     /// Puts what has reached the sockets on the links, and says whether more may be waiting.
     pub fn receive(&mut self, mut clock: impl FnMut() -> u64, down: &mut Downlinks) -> bool {
-        let Self { lines, letters, trips, exchange, ports, .. } = self;
+        let Self { lines, columns, letters, trips, exchange, ports, .. } = self;
         ports.receive(|addressee, from, datagram| {
             let now_us = clock();
             if let Addressee::Concentrator(index) = addressee {
                 let Some(concentrator) = exchange.concentrators.get_mut(usize::from(index)) else { return };
                 return match fate(&concentrator.faults, Peer::Server(from), false) {
                     Fate::Passes => {
-                        down.through(now_us, concentrator, datagram, Links { lines, letters, trips })
+                        down.through(now_us, concentrator, datagram, Links { lines, columns, letters, trips })
                     }
                     fate => exchange.hold_up(now_us, index, fate, || Packet::FromServer(datagram.into())),
                 };
@@ -229,13 +173,19 @@ impl Network {
                     match id {
                         Some(_) if !line.takes_commands() || group.is_some() && !line.greeted_directly => {}
                         Some(id) => {
-                            trips.cross(line.link, &mut line.last_down, now_us, |arrival| {
-                                down.commands.push(arrival.tick, (home, id))
-                            });
+                            trips.cross(
+                                line.link,
+                                &mut columns.last_down[home as usize],
+                                now_us,
+                                |arrival| down.commands.push(arrival.tick, (home, id)),
+                            );
                         }
-                        None if kind != Kind::Command => {
-                            down.frame(now_us, home, (kind, bytes), &mut Links { lines, letters, trips })
-                        }
+                        None if kind != Kind::Command => down.frame(
+                            now_us,
+                            home,
+                            (kind, bytes),
+                            &mut Links { lines, columns, letters, trips },
+                        ),
                         None => {}
                     }
                 }
@@ -266,10 +216,9 @@ impl Network {
             }
             let Some((id, came_us)) = concentrator.queued.pop() else { continue };
             let homes = concentrator.directory.homes.clone();
-            let lines = &mut self.lines[homes.start as usize..homes.end as usize];
             let start_us = came_us.max(concentrator.busy_until_us);
-            most = most.saturating_sub(lines.len());
-            concentrator.busy_until_us = start_us + FAN_OUT_US * lines.len() as u64;
+            most = most.saturating_sub(homes.len());
+            concentrator.busy_until_us = start_us + u64::from(FAN_OUT_US) * homes.len() as u64;
             let Some(command) = down.known.get(id).map(|it| it.terms().command) else { continue };
             // What a concentrator sends under a fault may reach nobody.
             let gist =
@@ -283,13 +232,27 @@ impl Network {
             }
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             let mut delivery = self.stamps.begin(id, renews, homes.clone(), sent_us);
-            // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
-            down.places.resize(lines.len(), 0);
+            down.places.resize(homes.len(), 0);
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
-            let wave = Wave { id, first_home: homes.start, sent_us, summons, is_news, may_wait: !is_watched };
-            wave.spread(lines, &down.places, &mut self.trips, &self.naps, &mut delivery, &mut down.commands);
+            let (homes, seed) = (homes.start as usize..homes.end as usize, self.trips.seed());
+            let wave = Wave {
+                id,
+                homes,
+                places: &down.places,
+                sent_us,
+                seed,
+                summons,
+                is_news,
+                may_wait: !is_watched,
+            };
+            let filling = &mut delivery.filling();
+            if wave.may_wait {
+                wave.spread_usual(&mut self.columns, &self.trips, filling);
+            }
+            let lines = (&self.lines[..], &mut self.columns, &self.naps);
+            wave.spread_others(lines, &mut self.trips, (filling, &mut down.commands), &mut down.others);
             self.stamps.add(index, delivery);
         }
         false

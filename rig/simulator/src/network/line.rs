@@ -28,12 +28,11 @@ const NO_SERVER: u16 = u16::MAX;
 
 const UNHEARD: u8 = u8::MAX;
 
-/// Kept apart from the device itself and small, since a gateway's acks and a fan-out sweep over thousands at once.
+/// Kept apart from the device itself and small, since a gateway's acks sweep over thousands at once.
 #[repr(align(32))]
 pub struct Line {
-    /// The low bits of the ticks at which the last frames arrive, on the way up and down.
+    /// The low bits of the tick at which the last frame arrives on the way up.
     pub last_up: u32,
-    pub last_down: u32,
     pub mailbox: Mailbox,
     /// Its device's, which says whether a command makes that a voter.
     pub rank: u8,
@@ -59,10 +58,8 @@ const _: () = assert!(size_of::<Line>() == 32);
 
 impl Line {
     pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {
-        let now = (now_us / TICK_US) as u32;
         Self {
-            last_up: now,
-            last_down: now,
+            last_up: (now_us / TICK_US) as u32,
             rank: u8::MAX,
             held: 0,
             concentrator,
@@ -125,12 +122,12 @@ pub struct Arrival {
 }
 
 #[derive(Clone, Copy)]
-struct Odds {
+pub(super) struct Odds {
     /// These two are shares of 2^32: of the copies that are lost, and of the frames that are lost, doubled or held.
     loss: u64,
-    mishap: u64,
-    least_us: u32,
-    jitter_us: u32,
+    pub mishap: u64,
+    pub least_us: u32,
+    pub jitter_us: u32,
 }
 
 impl Odds {
@@ -184,6 +181,18 @@ impl Trips {
         self.least[link as usize].into()
     }
 
+    pub(super) fn odds(&self, link: Link) -> Odds {
+        self.odds[link as usize]
+    }
+
+    pub(super) fn later(&self) -> Tick {
+        self.later
+    }
+
+    pub(super) fn seed(&mut self) -> u32 {
+        self.rng.u32(..)
+    }
+
     /// The delay of one copy, or `None` if that is lost.
     pub fn delay_us(&mut self, link: Link) -> Option<u64> {
         let (random, odds) = (self.rng.u64(..), &self.odds[link as usize]);
@@ -198,9 +207,23 @@ impl Trips {
         link: Link,
         last: &mut u32,
         sent_us: u64,
+        arrive: impl FnMut(Arrival),
+    ) -> Option<u64> {
+        let random = self.rng.u64(..);
+        self.cross_by(random, link, last, sent_us, arrive)
+    }
+
+    /// The low half of `random` decides whether the frame has a mishap, and the high half how long it takes without one.
+    #[inline(always)]
+    pub(super) fn cross_by(
+        &mut self,
+        random: u64,
+        link: Link,
+        last: &mut u32,
+        sent_us: u64,
         mut arrive: impl FnMut(Arrival),
     ) -> Option<u64> {
-        let (random, odds) = (self.rng.u64(..), &self.odds[link as usize]);
+        let odds = &self.odds[link as usize];
         if u64::from(random as u32) >= odds.mishap {
             let (tick, arrives_us) = queue(last, sent_us + odds.delay_us(random));
             arrive(Arrival { tick: tick + self.later, is_held: false });

@@ -14,6 +14,7 @@ mod offered;
 mod ports;
 mod repeats;
 mod replays;
+mod spreading;
 mod stamps;
 mod up;
 
@@ -35,6 +36,7 @@ pub use self::mailbox::{Letters, Mailbox};
 pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
+use self::spreading::Columns;
 pub use self::stamps::{Stamped, Stamps};
 pub use self::up::Uplinks;
 use crate::plan::Plan;
@@ -140,6 +142,7 @@ impl Exchange {
 
 pub struct Network {
     pub lines: Vec<Line>,
+    columns: Columns,
     pub letters: Letters,
     pub stamps: Stamps,
     pub naps: Naps,
@@ -190,6 +193,7 @@ impl Network {
         };
         let (letters, naps) = (Letters::new(devices), Naps::new(lines.len()));
         Ok(Self {
+            columns: Columns::new(&lines, now_us),
             lines,
             letters,
             stamps,
@@ -201,6 +205,14 @@ impl Network {
             #[cfg(test)]
             superseded: Vec::new(),
         })
+    }
+
+    /// For any change of a line's rank, faults or address, or of what its concentrator has heard.
+    #[inline]
+    pub fn change_line<T>(&mut self, home: u32, change: impl FnOnce(&mut Line) -> T) -> T {
+        let result = change(&mut self.lines[home as usize]);
+        self.columns.note(home, &self.lines[home as usize]);
+        result
     }
 
     pub fn homes_behind(&self, concentrator: u16) -> Range<u32> {
@@ -219,7 +231,7 @@ impl Network {
         if *fault == ConcentratorFault::Down {
             concentrator.crash();
             for home in concentrator.directory.homes.clone() {
-                self.lines[home as usize].set_heard_at(None);
+                self.change_line(home, |line| line.set_heard_at(None));
             }
         }
     }
@@ -255,7 +267,7 @@ impl Network {
     pub fn release(&mut self, now_us: u64, down: &mut Downlinks) {
         while let Some(due) = self.exchange.delayed.first_entry().filter(|first| first.key().0 <= now_us) {
             let (index, packet) = due.remove();
-            let Self { lines, letters, trips, exchange, ports, .. } = self;
+            let Self { lines, columns, letters, trips, exchange, ports, .. } = self;
             let concentrator = &exchange.concentrators[usize::from(index)];
             match packet {
                 Packet::ToServer(to, datagram) => {
@@ -272,7 +284,7 @@ impl Network {
                         now_us,
                         &mut exchange.concentrators[usize::from(index)],
                         &datagram,
-                        Links { lines, letters, trips },
+                        Links { lines, columns, letters, trips },
                     );
                 }
             }

@@ -14,7 +14,7 @@ use crate::wheel::{TICK_US, Tick};
 /// The stamps that are kept. A command that waits for longer than their 4 s gets a later one.
 const TICKS: usize = 8192;
 /// A link on which no copy of the command waits.
-const NO_COPY: u8 = u8::MAX;
+pub(super) const NO_COPY: u8 = u8::MAX;
 
 /// The copies of one command on the links of one concentrator.
 pub struct Delivery {
@@ -31,8 +31,8 @@ pub struct Delivery {
 
 /// A delivery while its copies are put on their links.
 pub struct Filling<'a> {
-    first: Tick,
-    ticks: &'a mut [u8],
+    pub(super) first: Tick,
+    pub(super) ticks: &'a mut [u8],
 }
 
 impl Filling<'_> {

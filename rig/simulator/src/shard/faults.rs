@@ -227,7 +227,7 @@ impl Shard {
                     self.homes[home as usize].set_drift(world, home, now_us, drift_ppm)
                 }
                 Some(DeviceEffect::Readdress) => {
-                    line.address = (line.address + 1) % ADDRESSES;
+                    world.network.change_line(home, |line| line.address = (line.address + 1) % ADDRESSES);
                     if let Some(recorder) = &mut world.recorder {
                         recorder.disturb(home as usize, now_us, self.homes[home as usize].follows(now_us));
                         recorder.undisturb(home as usize, now_us);
