@@ -30,7 +30,7 @@ impl Newest {
     }
 
     /// [`Self::is_repeat`] for a reading with this sample time.
-    #[inline]
+    #[inline(always)]
     pub fn has_come(&mut self, now: Mono, time_ms: u64) -> bool {
         let step = time_ms / u64::from(Interval::Ms25.ms());
         let shifted = |bits: u128, steps: u64| bits.unbounded_shl(steps.min(u128::BITS.into()) as u32);

@@ -124,7 +124,7 @@ fn report_plainly(
     sample_all(homes.borrow(), inlet.lines(), grid, &scene, visits, round.next, samples);
     inlet.send(&mut samples.taken, &samples.keys);
     let all_nap = inlet.nap(&samples.naps);
-    inlet.fetch(round.next);
+    inlet.fetch_letters(round.next);
     status.live.unacked += samples.taken.len() as u64 - samples.unreachable;
     status.live.sampled += samples.taken.len() as u64;
     inlet.close();

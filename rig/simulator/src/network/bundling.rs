@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, Hellos, Newest, READING_LINGER};
+use nordlicht_concentrator::{Bundler, Hellos, READING_LINGER};
 use nordlicht_core::Mono;
 use nordlicht_wire::{Hello, Kind, Reading, frames};
 
@@ -111,14 +111,16 @@ impl Network {
     pub(super) fn bundle<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
-        let is_new_link =
-            frame.news && self.change_line(frame.home, |line| line.set_heard_at(Some(frame.address)));
+        if frame.news {
+            self.change_line(frame.home, |line| line.set_heard_at(Some(frame.address)));
+        }
+        // Only joins come in several copies.
+        let is_repeat = kind == Kind::Reading
+            && !frame.is_sorted
+            && self.lines[frame.home as usize].newest.is_repeat(Mono(now_us), bytes);
         let server = *self.up.server(frame);
         self.at_concentrator(now_us, frame.concentrator, |concentrator, outlet| {
             concentrator.directory.learn(frame.home, kind, bytes);
-            if is_new_link {
-                *concentrator.newest(frame.home) = Newest::default();
-            }
             if kind == Kind::Hello
                 && let Ok(hello) = Hello::peek(bytes)
             {
@@ -129,8 +131,6 @@ impl Network {
                 if Hellos::takes(kind) {
                     concentrator.greet(now_us, server, bytes, outlet);
                 } else {
-                    let is_repeat =
-                        !frame.is_sorted && concentrator.newest(frame.home).is_repeat(Mono(now_us), bytes);
                     concentrator.push(now_us, (server, is_repeat), (bytes, bytes.len()), outlet);
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, CommandQueue, FanOut, Hellos, Newest};
+use nordlicht_concentrator::{Bundler, CommandQueue, FanOut, Hellos};
 use nordlicht_device::LONGEST_FRAME;
 
 use super::Frame;
@@ -42,8 +42,6 @@ pub struct Concentrator {
     pub inflow: Inflow,
     pub faults: Vec<(u32, ConcentratorFault)>,
     pub directory: Directory,
-    /// By link.
-    pub newest: Box<[Newest]>,
     pub bundler: Bundler,
     /// For readings that are sent again.
     pub repeats: Bundler,
@@ -63,7 +61,6 @@ impl Concentrator {
     pub fn new(directory: Directory) -> Self {
         Self {
             inflow: Inflow::default(),
-            newest: vec![Newest::default(); directory.homes.len()].into(),
             bundler: Bundler::new(),
             repeats: Bundler::new(),
             hellos: Hellos::default(),
@@ -81,11 +78,6 @@ impl Concentrator {
     /// Loses all that it holds and has learned.
     pub fn crash(&mut self) {
         *self = Self { faults: std::mem::take(&mut self.faults), ..Self::new(self.directory.clone()) };
-    }
-
-    #[inline]
-    pub fn newest(&mut self, home: u32) -> &mut Newest {
-        &mut self.newest[usize::from(self.directory.link(home))]
     }
 
     #[inline]

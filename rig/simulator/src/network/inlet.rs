@@ -3,10 +3,8 @@
 use std::hint::cold_path;
 
 use arrayvec::ArrayVec;
-use nordlicht_concentrator::Newest;
 use nordlicht_core::Mono;
 use nordlicht_record::Taken;
-use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::Key;
 
 use super::bundling::leaves_us;
@@ -43,7 +41,6 @@ pub struct Inlet<'a> {
     trips: &'a mut Trips,
     lane: &'a mut Lane,
     directory: &'a mut Directory,
-    newest: &'a mut [Newest],
     repeats: &'a mut Wheel<Repeat>,
     /// When bundles last left, and the earliest end of the naps that it has begun.
     swept: Tick,
@@ -62,7 +59,7 @@ impl Network {
         let concentrator = exchange.concentrators.get_mut(index).filter(|it| it.takes_inflow())?;
         let (swept, directory) = (concentrator.inflow.swept, &mut concentrator.directory);
         let (lane, sweep_us) = (concentrator.inflow.lane(way.gateway), &mut exchange.sweep_us[index]);
-        let (newest, repeats) = (&mut concentrator.newest[..], &mut up.repeats);
+        let repeats = &mut up.repeats;
         Some(Inlet {
             way,
             lines,
@@ -71,7 +68,6 @@ impl Network {
             trips,
             lane,
             directory,
-            newest,
             repeats,
             swept,
             shows: Tick::MAX,
@@ -86,27 +82,16 @@ impl Inlet<'_> {
         self.lines
     }
 
-    /// Starts to load the homes' acks, and what their concentrator knows of their readings.
     #[inline(always)]
-    pub fn fetch(&self, homes: &[u32]) {
-        for &home in homes {
-            self.letters.prefetch(&self.lines[home as usize].mailbox);
-            prefetch_at(self.newest, home.wrapping_sub(self.directory.homes.start) as usize);
-        }
+    pub fn fetch_letters(&self, homes: &[u32]) {
+        homes.iter().for_each(|&home| self.letters.prefetch(&self.lines[home as usize].mailbox));
     }
 
     /// Sends readings that their devices hold from now on, and notes in each sample when it will have crossed.
     #[inline(always)]
     pub fn send(&mut self, taken: &mut [Taken], keys: &[Key; ROUND]) {
         let (mut ticks, mut others) = ([NEVER; ROUND], Others::new());
-        cross_all(
-            self.lines,
-            (self.newest, self.directory.homes.start),
-            self.trips,
-            taken,
-            &mut ticks,
-            &mut others,
-        );
+        cross_all(self.lines, self.trips, taken, &mut ticks, &mut others);
         push_all(self.lane, self.directory, taken, keys, &ticks);
         for (place, tick, is_repeat) in others {
             let Taken { device, reading, .. } = &taken[place];
@@ -149,7 +134,6 @@ type Others = ArrayVec<(usize, Tick, bool), { 2 * ROUND }>;
 #[inline(never)]
 fn cross_all(
     lines: &mut [Line],
-    (newest, first_home): (&mut [Newest], u32),
     trips: &mut Trips,
     taken: &mut [Taken],
     ticks: &mut [Tick; ROUND],
@@ -164,8 +148,7 @@ fn cross_all(
             sample.scheduled_us,
             #[inline(always)]
             |Arrival { tick, .. }| {
-                let newest = &mut newest[(*device - first_home) as usize];
-                let is_repeat = newest.has_come(Mono(tick * TICK_US), reading.head.time_ms);
+                let is_repeat = line.newest.has_come(Mono(tick * TICK_US), reading.head.time_ms);
                 if arrives == NEVER && !is_repeat {
                     arrives = tick;
                 } else {

@@ -1,6 +1,7 @@
 //! One device's link: its delay and loss, and the faults that are on it.
 
 use fastrand::Rng;
+use nordlicht_concentrator::Newest;
 use nordlicht_scenario::{Fleet, Link};
 use nordlicht_wire::Interval;
 
@@ -29,8 +30,10 @@ const NO_SERVER: u16 = u16::MAX;
 const UNHEARD: u8 = u8::MAX;
 
 /// Kept apart from the device itself and small, since a gateway's acks sweep over thousands at once.
-#[repr(align(32))]
+#[repr(align(64))]
 pub struct Line {
+    /// Which of its readings have reached its concentrator. Like `heard_at`, that is the concentrator's knowledge.
+    pub newest: Newest,
     /// The low bits of the tick at which the last frame arrives on the way up.
     pub last_up: u32,
     pub mailbox: Mailbox,
@@ -54,11 +57,12 @@ pub struct Line {
     pub floods: bool,
 }
 
-const _: () = assert!(size_of::<Line>() == 32);
+const _: () = assert!(size_of::<Line>() == 64);
 
 impl Line {
     pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {
         Self {
+            newest: Newest::default(),
             last_up: (now_us / TICK_US) as u32,
             rank: u8::MAX,
             held: 0,
@@ -107,9 +111,11 @@ impl Line {
         self.faults & fault::OFFLINE_OUT == 0 && self.is_heard()
     }
 
-    /// Says whether that is news.
-    pub fn set_heard_at(&mut self, address: Option<u8>) -> bool {
-        std::mem::replace(&mut self.heard_at, address.unwrap_or(UNHEARD)) != self.heard_at
+    /// To a concentrator, another address is another link.
+    pub fn set_heard_at(&mut self, address: Option<u8>) {
+        if std::mem::replace(&mut self.heard_at, address.unwrap_or(UNHEARD)) != self.heard_at {
+            self.newest = Newest::default();
+        }
     }
 }
 

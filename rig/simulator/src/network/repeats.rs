@@ -57,7 +57,7 @@ impl Network {
     /// Readings have crossed one link, back to back, to a concentrator that knows the device and has no fault.
     pub(super) fn sort_readings(&mut self, now_us: u64, way: &Frame<0>, mut frames: &[Sealed]) {
         while !frames.is_empty() {
-            let newest = self.exchange.concentrators[usize::from(way.concentrator)].newest(way.home);
+            let newest = &mut self.lines[way.home as usize].newest;
             let repeats = frames.iter().take_while(|&frame| newest.is_repeat(Mono(now_us), frame)).count();
             self.bundle_readings(now_us, way, &frames[..repeats], true);
             let Some(([new], rest)) = frames[repeats..].split_first_chunk() else { return };

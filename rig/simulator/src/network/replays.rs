@@ -153,7 +153,10 @@ impl Network {
     pub(super) fn carry_replays(&mut self, now_us: u64, most: usize) -> Option<(u64, usize)> {
         let (late_us, due) = self.up.replays.wheel.take(now_us, most.div_ceil(MOST_KEPT))?;
         let due = due.to_vec();
-        due.iter().for_each(|burst| self.up.replays.prefetch_times(burst.way.home));
+        for burst in &due {
+            self.up.replays.prefetch_times(burst.way.home);
+            prefetch_all(&self.lines[burst.way.home as usize]);
+        }
         due.iter().take(AHEAD).for_each(|burst| self.up.replays.prefetch(burst.way.home));
         for (place, &Burst { way, count }) in due.iter().enumerate() {
             due.get(place + AHEAD).inspect(|later| self.up.replays.prefetch(later.way.home));

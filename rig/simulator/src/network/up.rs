@@ -145,7 +145,7 @@ impl Network {
             sent_us,
             #[inline(always)]
             |Arrival { tick, .. }| {
-                if is_repeat(concentrator.newest(home), tick, sent) {
+                if is_repeat(&mut line.newest, tick, sent) {
                     return self.up.repeats.push(tick, Repeat::new(tick, &way, sent));
                 }
                 match sent {
