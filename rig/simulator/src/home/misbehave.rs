@@ -40,11 +40,14 @@ impl Home {
         self.device.attachment().into_iter().for_each(|(_, path)| prefetch_all(path.server));
         prefetch_all(&world.papers[index as usize]);
         world.network.up.replays.prefetch_times(index);
+        self.device.backlog().prefetch();
     }
 
     /// Sends `frames` validly sealed frames at once, whatever its credit. A tenth are joins, and the rest are its last
     /// readings, all different once it has sent enough. Up to a third are retries of the oldest that it holds.
     pub fn flood(&mut self, world: &mut World, index: u32, now_us: u64, frames: usize, round: u32) {
+        // Neighbours flood in turn, and a write to a kept reading that is not in the cache holds up all that follows.
+        world.network.up.replays.prefetch(index + 2);
         let Papers { telemetry_key, boot, replay: acked, .. } = world.papers[index as usize];
         let Some((seat, path)) = self.device.attachment().filter(|_| self.household.powered) else { return };
         let (kept, replays) = (world.network.up.replays.kept(index), frames - frames.div_ceil(10));

@@ -258,6 +258,10 @@ impl Network {
         let Concentrator { bundler, repeats, hellos, .. } = concentrator;
         let due = [bundler.next_due(), repeats.next_due(), hellos.next_due()].into_iter().flatten().min();
         exchange.due_us[usize::from(index)] = due.map_or(u64::MAX, |due| due.0);
+        // To move the list, the processor would first wait for the copy of the frames.
+        if outlet.held_up.is_empty() {
+            return;
+        }
         for (fate, packet) in outlet.held_up {
             exchange.hold_up(now_us, index, fate, || packet);
         }

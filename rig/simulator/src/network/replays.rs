@@ -134,7 +134,7 @@ impl Replays {
     }
 
     #[inline]
-    fn prefetch(&self, home: u32) {
+    pub fn prefetch(&self, home: u32) {
         prefetch_all(&self.kept[self.place(home)].frames[..]);
     }
 }
