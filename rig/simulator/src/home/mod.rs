@@ -124,7 +124,7 @@ impl World {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
         self.status.live.sampled += 1;
         self.hold(home, 1);
