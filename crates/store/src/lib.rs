@@ -14,7 +14,7 @@ mod row;
 mod sealed;
 mod union;
 
-pub use block::{Block, Cell, Damage, Encoder, Plane, seats_of};
+pub use block::{Block, Cell, Damage, Decoder, Encoder, Plane, seats_of};
 pub use count::count;
 pub use log::{Gain, Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span};

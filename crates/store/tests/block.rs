@@ -9,7 +9,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Counter;
-use nordlicht_store::{Block, Check, Damage, Encoder, Row, Sealed, Span, Store};
+use nordlicht_store::{Block, Check, Damage, Decoder, Encoder, Row, Sealed, Span, Store};
 use nordlicht_wire::{Interval, Seat, State, Values, Window, phase_ms};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -123,6 +123,18 @@ proptest! {
             prop_assert_eq!((plane.totals, plane.fingerprint), (totals, sum));
             prop_assert!(plane.words().eq(words));
         }
+    }
+
+    #[test]
+    fn a_used_decoder_gives_each_plane_its_own_rows(earlier in any_rows(), rows in any_rows()) {
+        let (mut decoder, mut planes) = (Decoder::default(), Vec::new());
+        decoder.each_plane(&Encoder::default().encode(1, &earlier), |_, _| {})?;
+        decoder.each_plane(&Encoder::default().encode(FEEDER, &rows), |window, cells| {
+            planes.push((window, Vec::from_iter(cells.iter().map(|cell| cell.row()))));
+        })?;
+        let rows = sorted(&rows);
+        let expected = rows.chunk_by(|a, b| (a.window, a.slot()) == (b.window, b.slot()));
+        prop_assert_eq!(planes, Vec::from_iter(expected.map(|rows| (rows[0].window, rows.to_vec()))));
     }
 
     #[test]

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use nordlicht_store::{Reader, Row, Sought};
+use itertools::Itertools;
+use nordlicht_store::{Cell, Decoder, Reader, Row, Sought};
 use nordlicht_wire::{FeederId, SeatId, Stretch, Window};
 
 use crate::intake::summaries::Sums;
@@ -31,33 +32,35 @@ pub struct Recall {
     pub resums: Vec<Resum>,
     /// Sorted by row.
     pub disputes: Vec<Dispute>,
-    /// Seats whose last readings are wanted, in order, each with its window. And those that are found.
-    pub silent: Vec<(SeatId, Window)>,
+    /// The window and seat of each last reading that is wanted, in order. And the readings that are found.
+    pub silent: Vec<(Window, SeatId)>,
     pub last_rows: Vec<Row>,
     /// About how many readings have to be decoded.
     pub readings: u64,
 }
 
 impl Recall {
-    /// Takes the rows of one plane.
-    fn on_plane(&mut self, rows: &[Row]) {
-        let (window, slot, _) = rows[0].position();
+    /// Takes the readings of one plane.
+    fn on_plane(&mut self, window: Window, cells: &[Cell]) {
+        let slot = cells[0].slot();
         if let Some(resum) = self.resums.iter_mut().find(|it| it.stretch == Stretch::of(window)) {
             let left = &mut resum.left[(window.0 % Stretch::WINDOWS) as usize];
-            let wanted = &rows[..rows.len().min(*left as usize)];
+            let wanted = &cells[..cells.len().min(*left as usize)];
             resum.sums.add(wanted);
             *left -= wanted.len() as u32;
         }
-        if !self.silent.is_empty() {
-            let is_last = |row: &&Row| self.silent.binary_search(&(row.seat, window)).is_ok();
-            self.last_rows.extend(rows.iter().filter(is_last));
-        }
+        let of_seat = |seat| {
+            let from_seat = &cells[cells.partition_point(|cell| cell.seat() < seat)..];
+            from_seat.first().filter(|cell| cell.seat() == seat).map(|cell| cell.row())
+        };
+        let silent = &self.silent[self.silent.partition_point(|(last, _)| *last < window)..];
+        let silent = silent.iter().take_while(|(last, _)| *last == window);
+        self.last_rows.extend(silent.filter_map(|(_, seat)| of_seat(*seat)));
         let [start, end] = [slot, slot + 1]
             .map(|slot| self.disputes.partition_point(|it| it.row.position() < (window, slot, 0)));
         for dispute in &mut self.disputes[start..end] {
-            let from_seat = &rows[rows.partition_point(|row| row.seat < dispute.row.seat)..];
-            for saved in from_seat.iter().take_while(|row| row.seat == dispute.row.seat) {
-                *dispute.is_saved.get_or_insert(false) |= *saved == dispute.row;
+            if let Some(saved) = of_seat(dispute.row.seat) {
+                *dispute.is_saved.get_or_insert(false) |= saved == dispute.row;
             }
         }
     }
@@ -65,18 +68,15 @@ impl Recall {
 
 /// Answers as much as the log can show. Damage vouches for nothing.
 pub fn recall(reader: &Reader, all: &mut BTreeMap<FeederId, Recall>) {
-    let (mut sought, mut rows) = (Sought::default(), Vec::new());
+    let (mut sought, mut decoder) = (Sought::default(), Decoder::default());
     for (&feeder, Recall { resums, disputes, silent, .. }) in &*all {
         resums.iter().for_each(|it| sought.add(feeder, it.stretch.windows()));
         disputes.iter().for_each(|it| sought.add(feeder, it.row.window..it.row.window.plus(1)));
-        silent.iter().for_each(|&(_, window)| sought.add(feeder, window..window.plus(1)));
+        silent.iter().map(|it| it.0).dedup().for_each(|window| sought.add(feeder, window..window.plus(1)));
     }
     let found = reader.find(&sought, |block| {
-        rows.clear();
-        if let (Some(recall), Ok(())) = (all.get_mut(&block.feeder()), block.rows(&mut rows)) {
-            let planes =
-                rows.chunk_by(|a, b| (a.window, a.slot()) == (b.window, b.slot()) && a.seat < b.seat);
-            planes.for_each(|plane| recall.on_plane(plane));
+        if let Some(recall) = all.get_mut(&block.feeder()) {
+            _ = decoder.each_plane(&block, |window, cells| recall.on_plane(window, cells));
         }
     });
     if let Err(error) = found {

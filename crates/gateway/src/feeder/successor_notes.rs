@@ -89,18 +89,18 @@ pub enum Search {
 }
 
 impl Search {
-    /// The seats that it is for, in order, each with the window of its last reading.
-    pub fn wanted(self, ledger: &Ledger, headrooms: &Headrooms, seats: SeatId) -> Vec<(SeatId, Window)> {
+    /// The seats that it is for, each behind the window of its last reading, in order.
+    pub fn wanted(self, ledger: &Ledger, headrooms: &Headrooms, seats: SeatId) -> Vec<(Window, SeatId)> {
         let (mut wanted, mut newest) = (Vec::new(), Window(0));
         for first in (0..seats).step_by(64) {
             if (first..seats.min(first + 64)).any(|seat| headrooms.lacks(seat)) {
                 ledger.last_windows(first as usize / 64, |seat, window| {
                     newest = newest.max(window);
-                    wanted.extend(headrooms.lacks(seat).then_some((seat, window)));
+                    wanted.extend(headrooms.lacks(seat).then_some((window, seat)));
                 });
             }
         }
-        wanted.retain(|(_, last)| self != Self::Silent || last.plus(Load::HEARD_MS / WINDOW_MS) < newest);
+        wanted.retain(|(last, _)| self != Self::Silent || last.plus(Load::HEARD_MS / WINDOW_MS) < newest);
         wanted.sort_unstable();
         wanted
     }

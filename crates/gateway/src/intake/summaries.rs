@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use itertools::Itertools;
 use multiversion::multiversion;
 use nordlicht_runtime::preload;
-use nordlicht_store::{Block, Cell, Row};
+use nordlicht_store::{Block, Cell, Decoder, Row};
 use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 
 use crate::disk::recall::{Dispute, Recall, Resum};
@@ -59,16 +59,12 @@ pub struct Sums {
 }
 
 impl Sums {
-    #[inline]
-    pub fn add(&mut self, rows: &[Row]) {
-        for row in rows {
-            let seat = row.seat as usize;
-            if self.by_seat.len() <= seat {
-                self.by_seat.resize(seat + 1, 0);
-            }
-            self.by_seat[seat] = self.by_seat[seat].wrapping_add(print(row));
-        }
-        self.readings += rows.len() as u64;
+    /// Takes readings of one plane, which are in the order of their seats.
+    pub fn add(&mut self, cells: &[Cell]) {
+        let Some(last) = cells.last() else { return };
+        self.make_room(last.seat() as usize + 1);
+        add_plane(cells, &mut self.by_seat);
+        self.readings += cells.len() as u64;
     }
 
     /// Exact sizes, because these are kept for the whole horizon.
@@ -173,21 +169,22 @@ impl Summaries {
     /// Takes a block from another gateway, which `ledger` has just counted. Sums that were whole stay so, or each commit of
     /// a handover would have the log read again. Returns how many readings it has decoded.
     pub fn add_block(&mut self, block: &Block, ledger: &Ledger) -> u64 {
-        let mut rows = Vec::new();
+        let mut wanted = Vec::new();
         for (stretch, planes) in &block.planes().chunk_by(|it| Stretch::of(it.window)) {
             let new: u64 = planes.map(|it| u64::from(it.totals.readings)).sum();
             let summed = self.columns.get(&stretch).map_or(0, |it| it.sums.readings);
             let is_running = self.resumming.get(&stretch) == Some(&Resumming::Running);
             let is_of_use = summed > 0 || stretch >= self.live;
-            if (is_running || is_of_use && summed + new == total(ledger.counts(stretch)))
-                && (!rows.is_empty() || block.rows(&mut rows).is_ok())
-            {
-                let [start, end] = [stretch, stretch.next()]
-                    .map(|it| rows.partition_point(|row| row.window < it.windows().start));
-                self.columns.entry(stretch).or_default().sums.add(&rows[start..end]);
-            }
+            let is_wanted = is_running || is_of_use && summed + new == total(ledger.counts(stretch));
+            wanted.extend(is_wanted.then_some(stretch));
         }
-        rows.len() as u64
+        let add = |window, cells: &[Cell]| {
+            if wanted.contains(&Stretch::of(window)) {
+                self.columns.entry(Stretch::of(window)).or_default().sums.add(cells);
+            }
+        };
+        let is_decoded = !wanted.is_empty() && Decoder::default().each_plane(block, add).is_ok();
+        if is_decoded { block.readings().into() } else { 0 }
     }
 
     /// Takes an authentic reading whose slot is taken.
@@ -341,9 +338,7 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
             preload(kept);
             preload(added);
         }
-        for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
-            *sum = print(&cell.row());
-        }
+        print_all(&some[..count], &mut prints);
         for (print, cell) in prints.iter().zip(&some[..count]) {
             let seat = cell.seat() as usize;
             (kept[seat], added[seat]) = (kept[seat].wrapping_add(*print), added[seat].wrapping_add(*print));
@@ -354,6 +349,25 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
         }
     }
     done
+}
+
+#[multiversion(targets = "simd")]
+fn add_plane(cells: &[Cell], by_seat: &mut [u32]) {
+    let mut prints = [0; 64];
+    for some in cells.chunks(prints.len()) {
+        print_all(some, &mut prints);
+        for (print, cell) in prints.iter().zip(some) {
+            by_seat[cell.seat() as usize] = by_seat[cell.seat() as usize].wrapping_add(*print);
+        }
+    }
+}
+
+/// In a loop of its own, which the compiler vectorises.
+#[inline(always)]
+fn print_all(cells: &[Cell], prints: &mut [u32]) {
+    for (sum, cell) in prints.iter_mut().zip(cells) {
+        *sum = print(&cell.row());
+    }
 }
 
 fn total(counts: [u32; Stretch::WINDOWS as usize]) -> u64 {

@@ -1,11 +1,15 @@
 //! From a block back to rows.
 
-use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, phase_ms};
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use multiversion::multiversion;
+use nordlicht_wire::{FeederId, Interval, Seat, SeatId, State, Values, WINDOW_MS, Window, phase_ms};
 
 use super::fingerprint::Hasher;
 use super::history::{History, Previous};
 use super::varint::Input;
-use super::{Block, Columns, Damage, column, plane};
+use super::{Block, Cell, Columns, Damage, column, plane};
 use crate::{Row, Span};
 
 /// A timing has 2 bits of interval, 8 of offset, and this one. Release 0.5.0 takes a block that has it for damaged.
@@ -106,35 +110,130 @@ impl Block {
     /// Passes on each reading's place, seat, timing and values, in the order of the rows.
     #[inline]
     pub(super) fn visit(&self, mut visit: impl FnMut(u16, SeatId, u16, Values)) -> Result<(), Damage> {
-        let mut columns = Columns::default();
-        self.read_columns(&mut columns)?;
-        let mut all = columns.timing.iter().zip(&columns.frequency);
-        let mut first = columns.power.iter().zip(&columns.state);
-        let mut later = columns.power_change.iter().zip(&columns.state_change);
-        let mut history = History::default();
-        history.reset(self.readings as usize);
-        let mut history = history.places();
-        for plane in self.planes() {
-            let place = plane.place();
-            for (word, bits) in plane.words() {
-                for seat in plane::seats_of(word, bits) {
-                    let (&timing, &frequency) = all.next().ok_or(Damage::Malformed)?;
-                    let previous = history.at(seat);
-                    let (power_w, state) = if previous.is_of(seat) {
-                        let (&power, &state) = later.next().ok_or(Damage::Malformed)?;
-                        (previous.power_w.wrapping_add(power), previous.state().0 ^ state as u8)
-                    } else {
-                        let (&power, &state) = first.next().ok_or(Damage::Malformed)?;
-                        (power, state as u8)
-                    };
-                    let values = Values::new(power_w, frequency as u16, State(state));
-                    *previous = Previous::new(seat, values);
-                    check_timing(Seat { feeder: self.feeder, index: seat }, place, timing as u16)?;
-                    visit(place, seat, timing as u16, values);
-                }
+        let mut decoder = Decoder::default();
+        decoder.read(self)?;
+        for (place, range) in self.places() {
+            decoder.readings(range).for_each(|(seat, timing, values)| visit(place, seat, timing, values));
+        }
+        Ok(())
+    }
+
+    /// Each plane's place, and where its readings are among the block's.
+    fn places(&self) -> impl Iterator<Item = (u16, Range<usize>)> {
+        self.planes().scan(0, |end, plane| {
+            let start = std::mem::replace(end, *end + plane.totals.readings as usize);
+            Some((plane.place(), start..*end))
+        })
+    }
+}
+
+/// Keeps its buffers between blocks.
+#[derive(Default)]
+pub struct Decoder {
+    columns: Columns,
+    history: History,
+    /// Each reading's seat, state and power, in the order of the rows.
+    resolved: Vec<Previous>,
+    cells: Vec<Cell>,
+}
+
+impl Decoder {
+    /// Passes on the rows of each plane in turn, or on damage nothing. It is several times as quick as [`Block::rows`].
+    pub fn each_plane(&mut self, block: &Block, mut take: impl FnMut(Window, &[Cell])) -> Result<(), Damage> {
+        self.read(block)?;
+        let mut cells = std::mem::take(&mut self.cells);
+        for (place, range) in block.places() {
+            cells.resize(cells.len().max(range.len()), Cell::default());
+            let cells = &mut cells[..range.len()];
+            fill_cells(self, (block.feeder, block.span, place), range, cells);
+            take(block.span.windows().start.plus((place / 8).into()), cells);
+        }
+        self.cells = cells;
+        Ok(())
+    }
+
+    fn read(&mut self, block: &Block) -> Result<(), Damage> {
+        block.read_columns(&mut self.columns)?;
+        self.resolve(block)?;
+        for (place, range) in block.places() {
+            if place % 8 > 0 || !self.is_on_schedule(range.clone()) {
+                let seat = |index| Seat { feeder: block.feeder, index };
+                self.readings(range)
+                    .try_for_each(|(index, timing, _)| check_timing(seat(index), place, timing))?;
             }
         }
         Ok(())
+    }
+
+    /// Adds each change to the seat's previous reading.
+    #[inline(never)]
+    fn resolve(&mut self, block: &Block) -> Result<(), Damage> {
+        let Columns { power, state, power_change, state_change, .. } = &mut self.columns;
+        let (all, stated_firsts) = (block.readings as usize, power.len());
+        // Whether a seat is new is too scattered to predict, so the loop reads both forms and keeps one.
+        for column in [&mut *power, state, power_change, state_change] {
+            column.resize(all, 0);
+        }
+        let [power, state, power_change, state_change] =
+            [power, state, power_change, state_change].map(|column| &column[..all]);
+        self.history.reset(all);
+        self.resolved.resize(all, Previous::new(0, Values::default()));
+        let (mut history, resolved) = (self.history.places(), &mut self.resolved[..all]);
+        let (mut done, mut firsts) = (0, 0);
+        for plane in block.planes() {
+            for (word, bits) in plane.words() {
+                for seat in plane::seats_of(word, bits) {
+                    let (previous, later) = (history.at(seat), done - firsts);
+                    let is_first = !previous.is_of(seat);
+                    let changed_w = previous.power_w.wrapping_add(power_change[later]);
+                    let changed_state = i32::from(previous.state().0) ^ state_change[later];
+                    let power_w = select_unpredictable(is_first, power[firsts], changed_w);
+                    let state = select_unpredictable(is_first, state[firsts], changed_state);
+                    *previous = Previous::new(seat, Values::new(power_w, 0, State(state as u8)));
+                    resolved[done] = *previous;
+                    (done, firsts) = (done + 1, firsts + usize::from(is_first));
+                }
+            }
+        }
+        if firsts == stated_firsts { Ok(()) } else { Err(Damage::Malformed) }
+    }
+
+    /// Whether these readings are all at 200 ms, at their seats' own offsets, and not carried.
+    #[inline(always)]
+    fn is_on_schedule(&self, range: Range<usize>) -> bool {
+        self.columns.timing[range].iter().fold(0, |any, timing| any | timing) == 0
+    }
+
+    /// The seat, the timing and the values of each.
+    #[inline(always)]
+    fn readings(&self, range: Range<usize>) -> impl Iterator<Item = (SeatId, u16, Values)> {
+        let others = self.columns.timing[range.clone()].iter().zip(&self.columns.frequency[range.clone()]);
+        self.resolved[range].iter().zip(others).map(|(resolved, (&timing, &frequency))| {
+            (
+                resolved.seat(),
+                timing as u16,
+                Values::new(resolved.power_w, frequency as u16, resolved.state()),
+            )
+        })
+    }
+}
+
+/// Takes the readings of one plane.
+#[multiversion(targets = "simd")]
+fn fill_cells(decoder: &Decoder, of: (FeederId, Span, u16), range: Range<usize>, cells: &mut [Cell]) {
+    let ((feeder, span, place), is_on_schedule) = (of, decoder.is_on_schedule(range.clone()));
+    let readings = cells.iter_mut().zip(decoder.readings(range));
+    if is_on_schedule {
+        // With a constant timing, the compiler vectorises the loop.
+        let window = span.windows().start.plus((place / 8).into());
+        for (cell, (seat, _, values)) in readings {
+            let offset_ms = phase_ms(Seat { feeder, index: seat });
+            *cell = Row { window, seat, offset_ms, interval: Interval::Ms200, values }.into();
+        }
+    } else {
+        for (cell, (index, timing, values)) in readings {
+            *cell = row(span, place, Seat { feeder, index }, timing, values).into();
+        }
     }
 }
 

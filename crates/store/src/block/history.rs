@@ -44,7 +44,12 @@ impl Previous {
 
     #[inline]
     pub fn is_of(self, seat: SeatId) -> bool {
-        self.seat_and_state >> 8 == seat
+        self.seat() == seat
+    }
+
+    #[inline]
+    pub fn seat(self) -> SeatId {
+        self.seat_and_state >> 8
     }
 
     #[inline]

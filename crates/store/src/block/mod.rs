@@ -16,6 +16,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use cell::Cell;
+pub use decode::Decoder;
 pub use encode::Encoder;
 use nordlicht_wire::{FeederId, SeatId, Window};
 use packed::Unpacker;
