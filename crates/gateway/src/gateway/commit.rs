@@ -202,6 +202,12 @@ impl Gateway {
             let oldest = pending.fresh.first().copied();
             self.backlogs.on_saved((now, time.window()), (peer, feeder), oldest, &mut pending.receipts);
         }
+        if let Some(summaries) = self.feeders.taking(feeder).map(|it| &mut it.intake.summaries) {
+            pending.receipts.withheld.iter().for_each(|it| summaries.on_withheld(*it..=*it, None));
+            self.backlogs
+                .untold(feeder)
+                .for_each(|(stretches, seats)| summaries.on_withheld(stretches, Some(seats)));
+        }
         self.ack_queue.push(pending.receipts);
     }
 }

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use multiversion::multiversion;
@@ -210,6 +211,19 @@ impl Summaries {
         self.asks.extend((asked.count == 0).then_some(ask));
         let (count, waiting) = (asked.count.saturating_add(1), asked.waiting.max(slot));
         std::mem::replace(asked, Asked { count, waiting, ..*asked })
+    }
+
+    /// These seats' summaries were emptied before they left, or those of all seats. A device that sends such a reading
+    /// again has had nothing to match, so it gets another summary, and the log is not read.
+    pub fn on_withheld(&mut self, stretches: RangeInclusive<Stretch>, seats: Option<&[SeatId]>) {
+        for (_, Column { asked, .. }) in self.columns.range_mut(stretches) {
+            match seats {
+                None => asked.iter_mut().for_each(|it| it.answered = 0),
+                Some(seats) => {
+                    seats.iter().for_each(|it| _ = asked.get_mut(*it as usize).map(|it| it.answered = 0))
+                }
+            }
+        }
     }
 
     /// Has a duplicate compared with the log.
@@ -509,6 +523,25 @@ mod tests {
         summaries.take_asks([STRETCH.previous(), STRETCH], &ledger);
         assert!(!summaries.wants_recall());
         assert_eq!(summaries.of(STRETCH, &ledger).summary(200).unwrap().fingerprint, print(&rows[1]));
+    }
+
+    #[test]
+    fn a_duplicate_is_compared_with_the_log_only_once_its_summary_has_left() {
+        for (withheld, disputed) in [(None, &[][..]), (Some(&[0][..]), &[1]), (Some(&[][..]), &[0, 1])] {
+            let (rows, ledger, mut summaries) = saved(1.0);
+            let repeat = |summaries: &mut Summaries| {
+                let firsts = [0, 1].map(|seat| *rows.iter().find(|row| row.seat == seat).unwrap());
+                firsts
+                    .into_iter()
+                    .for_each(|row| summaries.on_duplicate(row, ([127, 0, 0, 1], 1).into(), 200));
+                assert_eq!(summaries.take_asks([STRETCH; 2], &ledger).len(), 2);
+            };
+            repeat(&mut summaries);
+            summaries.on_withheld(STRETCH..=STRETCH, withheld);
+            summaries.on_withheld(STRETCH.next()..=STRETCH.next(), None);
+            repeat(&mut summaries);
+            assert_eq!(Vec::from_iter(summaries.disputes.iter().map(|it| it.row.seat)), disputed);
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! known to be taking are marked: see [`crate::disk::log::Log::report`]. Older ones would be missing unmarked.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -59,12 +59,18 @@ impl Backlogs {
             self.held.entry(feeder).or_default().push_back(Held { receipts, seats, windows: new..known });
             self.due.push_back((now + HOLD, feeder));
         }
-        for Held { seats, windows, .. } in self.held.get(&feeder).into_iter().flatten() {
-            let stretches = Stretch::of(windows.start)..=Stretch::of(windows.end.minus(1));
+        for (stretches, seats) in self.untold(feeder) {
             receipts
                 .acks
                 .withhold(|seat, stretch| stretches.contains(&stretch) && seats.binary_search(&seat).is_ok());
         }
+    }
+
+    /// The stretches that no summary tells of for now, each with the seats that are not told.
+    pub fn untold(&self, feeder: FeederId) -> impl Iterator<Item = (RangeInclusive<Stretch>, &[SeatId])> {
+        self.held.get(&feeder).into_iter().flatten().map(|Held { seats, windows, .. }| {
+            (Stretch::of(windows.start)..=Stretch::of(windows.end.minus(1)), &seats[..])
+        })
     }
 
     pub fn holds(&self, feeder: FeederId) -> bool {

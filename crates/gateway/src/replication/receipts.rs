@@ -90,6 +90,8 @@ pub struct Receipts {
     pub acks: Acks,
     /// Those of their summaries.
     pub stretches: BTreeSet<Stretch>,
+    /// Those whose summaries have been emptied.
+    pub withheld: BTreeSet<Stretch>,
     /// For disputed duplicates, each with the first window and the slots that it names.
     pub repeats: Vec<(Receipt, Window, u32)>,
     /// The commit's new readings.
@@ -121,6 +123,7 @@ impl Receipts {
         let withheld = BTreeSet::from_iter(self.stretches.extract_if(.., chosen));
         if !withheld.is_empty() {
             self.acks.withhold(|_, stretch| withheld.contains(&stretch));
+            self.withheld.extend(withheld);
         }
     }
 
