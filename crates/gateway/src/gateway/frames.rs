@@ -240,7 +240,7 @@ impl Gateway {
             (kind, frame),
             seat,
             table,
-            &self.master,
+            (&self.master, self.feeders.taking(seat.feeder).and_then(|it| it.intake.key(seat.index))),
             !self.workload.has_caught_up(),
             &mut self.counters,
         ) {

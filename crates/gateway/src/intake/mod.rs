@@ -244,6 +244,10 @@ impl Intake {
         self.seat_states.len()
     }
 
+    pub fn key(&self, seat: SeatId) -> Option<Key> {
+        self.seat_states.get(seat as usize).map(|it| it.key)
+    }
+
     /// Whether the ledger has bits that only the next commit will save.
     pub fn has_uncommitted(&self) -> bool {
         !self.cells.is_empty() || self.old.taken.readings > 0

@@ -43,13 +43,14 @@ impl Strays {
             || hurried && self.opened.get(usize::from(feeder)).is_some_and(|it| *it >= LEAST_IN_A_TICK)
     }
 
-    /// The key with which to answer, if the frame is genuine and its feeder has not had its share.
+    /// The key with which to answer, if the frame is genuine and its feeder has not had its share. In a handover the seat's
+    /// key is `known`, and deriving it would cost more than the rest of the answer.
     pub fn admit(
         &mut self,
         (kind, frame): (Kind, &[u8]),
         seat: Seat,
         table: &SeatTable,
-        master: &MasterKeys,
+        (master, known): (&MasterKeys, Option<Key>),
         hurried: bool,
         counters: &mut Counters,
     ) -> Option<Key> {
@@ -69,12 +70,13 @@ impl Strays {
         }
         let Some(device) = table.device(seat.index) else { return shed(&mut counters.rejected_unknown_seat) };
         self.opened_in_all += 1;
-        let proof = master.open(device, |key| match kind {
+        let open = |key: &Key| match kind {
             Kind::Join => Join::open(frame, key).map(drop),
             Kind::LiveBatch => LiveBatch::open(frame, key).map(drop),
             _ => Reading::open(frame, key).map(drop),
-        });
-        let genuine = proof.is_ok();
+        };
+        let key = known.filter(|key| open(key).is_ok()).or_else(|| Some(master.open(device, open).ok()?.1.0));
+        let genuine = key.is_some();
         counters.rejected_forged += u64::from(!genuine);
         *opened += u32::from(genuine);
         self.answered = genuine.then_some((seat, frame[0]));
@@ -84,7 +86,7 @@ impl Strays {
             seats.resize(seats.len().max(table.seats().div_ceil(64) as usize), 0);
             seats[seat.index as usize / 64] |= 1 << (seat.index % 64);
         }
-        proof.ok().map(|((), (key, _))| key)
+        key
     }
 }
 
@@ -104,11 +106,39 @@ mod tests {
             let (seat, has_enough) = (Seat { feeder: 0, index }, strays.has_enough_joins(0, true));
             let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }
                 .seal(&master.current.device_key(index));
-            let key =
-                strays.admit((Kind::Join, &frame), seat, &table, &master, true, &mut Counters::default());
+            let key = strays.admit(
+                (Kind::Join, &frame),
+                seat,
+                &table,
+                (&master, None),
+                true,
+                &mut Counters::default(),
+            );
             assert_eq!([has_enough, key.is_none()], [index >= LEAST_IN_A_TICK; 2]);
         }
         assert!(!strays.has_enough_joins(0, false) && !strays.has_enough_joins(1, true));
+    }
+
+    #[test]
+    fn a_known_key_changes_no_answer() {
+        let master = MasterKeys::from(nordlicht_wire::MasterKey([7; 32]));
+        let table = SeatTable::default().changed(Ids::Consecutive { first: 0, count: 2 }, &[], Window(0));
+        let (seat, [own, other]) =
+            (Seat { feeder: 0, index: 0 }, [0, 1].map(|it| master.current.device_key(it)));
+        for (sealed_with, known) in itertools::iproduct!([own, other], [None, Some(own), Some(Key([9; 16]))])
+        {
+            let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&sealed_with);
+            let counters = &mut Counters::default();
+            let key = Strays::default().admit(
+                (Kind::Join, &frame),
+                seat,
+                &table,
+                (&master, known),
+                false,
+                counters,
+            );
+            assert_eq!(key.map(|it| it.0), (sealed_with.0 == own.0).then_some(own.0));
+        }
     }
 
     #[test]
@@ -122,8 +152,14 @@ mod tests {
             let seat = Seat { feeder: 0, index };
             let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }
                 .seal(&master.current.device_key(index));
-            let key =
-                strays.admit((Kind::Join, &frame), seat, &table, &master, false, &mut Counters::default());
+            let key = strays.admit(
+                (Kind::Join, &frame),
+                seat,
+                &table,
+                (&master, None),
+                false,
+                &mut Counters::default(),
+            );
             assert!(key.is_some(), "only its owner can tell a device that it has another seat");
         }
         assert_eq!(Vec::from_iter(strays.take_joins()), [(0, 1)]);
