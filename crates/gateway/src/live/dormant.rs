@@ -11,6 +11,8 @@ use super::sum::{Seats, Sum};
 
 /// How often it looks for further dormant seats.
 const SORT_EVERY_MS: u64 = 1000;
+/// A new owner's devices arrive within this time. Until then it keeps no sum, which each of them would spoil.
+const ARRIVING_MS: u64 = 3000;
 /// It keeps a sum while more than one in so many seats are dormant. Picking out the others then costs less than it saves.
 const WORTH_ONE_IN: usize = 4;
 /// A seat that wakes has only so many summed again.
@@ -57,6 +59,8 @@ pub struct Dormant {
     /// Only while many seats are dormant.
     sorted: Option<Box<Sorted>>,
     sorted_ms: u64,
+    /// The time of the first sum.
+    began_ms: Option<u64>,
 }
 
 impl Dormant {
@@ -78,7 +82,8 @@ impl Dormant {
             (it.seats, it.most_w, &it.taken[..]) != (count, seats.most_w, seats.taken)
                 || !it.during_ms.contains(&now_ms)
         });
-        let sorts = self.sorted_ms.abs_diff(now_ms) >= SORT_EVERY_MS;
+        let is_new = self.began_ms.get_or_insert(now_ms).abs_diff(now_ms) < ARRIVING_MS;
+        let sorts = !is_new && self.sorted_ms.abs_diff(now_ms) >= SORT_EVERY_MS;
         self.sorted_ms = if sorts { now_ms } else { self.sorted_ms };
         let sum = match &mut self.sorted {
             Some(sorted) => sorted.sum(seats, sorts),
