@@ -105,6 +105,11 @@ impl Latest {
         Self { reading: 0, time_ms: 0, ..self }
     }
 
+    #[inline(always)]
+    pub fn with_reading_if(self, condition: bool) -> Self {
+        Self { reading: self.reading & u32::from(condition).wrapping_neg(), ..self }
+    }
+
     /// Takes what an earlier owner had of the seat, as far as it has nothing later.
     pub fn inherit(&mut self, other: Self) {
         if other.report_rank() > self.report_rank() {

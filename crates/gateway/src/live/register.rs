@@ -12,6 +12,7 @@ use nordlicht_runtime::{prefetch_all, prefetch_at, preload};
 use nordlicht_wire::{DeviceId, Meter, SeatId};
 
 use super::latest::{AGED, MAX_SEATS, UNREAD, UNUSUAL, USUAL};
+use super::unusual::PackedHello;
 
 /// For each kind of hello, the kinds of seat that [`Joined::place`] must see.
 const WITHOUT_HELLO: u8 = UNUSUAL | USUAL;
@@ -131,6 +132,8 @@ pub struct Register {
     seats: Vec<Seat>,
     /// By seat: the kinds at which a load must look at it, such as [`WITH_BOTH`].
     wanted: Vec<u8>,
+    /// By seat too, for loads that look at many.
+    hellos: Vec<PackedHello>,
     /// What [`Joined::count`] has made of all hellos.
     sums: Joined,
     now_ms: u64,
@@ -151,6 +154,11 @@ impl Register {
 
     pub fn wanted(&self) -> &[u8] {
         &self.wanted
+    }
+
+    /// Each seat's hello, and the low bits of the time that their ages count to.
+    pub fn hellos(&self) -> (&[PackedHello], u32) {
+        (&self.hellos, self.now_ms as u32)
     }
 
     /// Whether the seat's hello lacks acks or has no ticket. Only such a hello can be far later than its last reading.
@@ -183,6 +191,7 @@ impl Register {
         if self.seats.len() < seats {
             self.seats.resize(seats, Seat::default());
             self.wanted.resize(seats, WITHOUT_HELLO);
+            self.hellos.resize(seats, PackedHello::default());
         }
     }
 
@@ -191,6 +200,7 @@ impl Register {
         for seat in words.iter().map(|word| word.entry.seat as usize) {
             self.seats.get(seat).inspect(|it| prefetch_all(*it));
             prefetch_at(&self.wanted, seat);
+            prefetch_at(&self.hellos, seat);
         }
     }
 
@@ -254,6 +264,7 @@ impl Register {
             self.sums.count(&hello, 1, sign);
         }
         let oversized_w = seat.oversized_w(self.terms.0);
+        self.hellos[index as usize] = PackedHello::new(hello, seat.greeted_ms, oversized_w != 0);
         self.sums.oversized_w[usize::from(oversized_w < 0)] += i64::from(sign) * oversized_w.abs();
     }
 }

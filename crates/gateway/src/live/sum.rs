@@ -16,9 +16,9 @@ use nordlicht_wire::SeatId;
 
 use super::latest::{Latest, SUMMED_AT_ONCE, heard_among};
 use super::register::Register;
-use super::unusual::{MOST_RATING_W, Unusual};
+use super::unusual::{self, LEFT, MOST_RATING_W, OVERTAKEN, PackedHello, Unusual};
 
-/// So many kinds are tested at once.
+const CHUNK: usize = SUMMED_AT_ONCE;
 const BLOCK: usize = u64::BITS as usize;
 /// From so many wanted seats in a chunk on, they are placed together.
 const MANY: u32 = 64;
@@ -44,71 +44,81 @@ pub struct Sum {
 
 impl Seats<'_> {
     pub fn sum_all(&self) -> Sum {
-        self.sum(self.latest, self.register.wanted(), |place| place as SeatId)
+        self.sum::<MANY>((self.latest, self.register.hellos().0, self.register.wanted()), |place| {
+            place as SeatId
+        })
     }
 
-    /// As if all others were usual seats that add nothing.
+    /// As if all others were usual seats that add nothing. The seats are in order.
     pub fn sum_some(&self, seats: &[SeatId]) -> Sum {
-        let latest = Vec::from_iter(seats.iter().map(|seat| self.latest[*seat as usize]));
-        let wanted = Vec::from_iter(seats.iter().map(|seat| self.register.wanted()[*seat as usize]));
-        self.sum(&latest, &wanted, |place| seats[place])
+        fn pick<T: Copy>(all: &[T], seats: &[SeatId]) -> Vec<T> {
+            seats.iter().map(|seat| all[*seat as usize]).collect()
+        }
+        let (latest, hellos) = (pick(self.latest, seats), pick(self.register.hellos().0, seats));
+        self.sum::<MANY>((&latest, &hellos, &pick(self.register.wanted(), seats)), |place| seats[place])
     }
 
-    fn sum(&self, latest: &[Latest], wanted: &[u8], seat_at: impl Fn(usize) -> SeatId) -> Sum {
-        assert_eq!(latest.len(), wanted.len(), "the register has every seat");
-        let mut load = Load { time: self.time, joined: self.register.sums(), ..Load::default() };
-        let (now_ms, mut kinds, mut ages_ms, mut unheard) =
-            (self.time.ms() as u32, [0; SUMMED_AT_ONCE], 0, 0);
-        // The seats of a chunk that are placed together, and their places in it.
-        let mut unusual: Option<Box<(Unusual, Vec<usize>)>> = None;
-        let chunks = latest.chunks(SUMMED_AT_ONCE).zip(wanted.chunks(SUMMED_AT_ONCE));
-        for (first, (latest, wanted)) in (0..).step_by(SUMMED_AT_ONCE).zip(chunks) {
-            let mut heard = heard_among(latest, now_ms, self.most_w, &mut kinds);
-            // The chunk without the fresh readings that a later hello has overtaken. Mostly there are none.
-            let mut sifted: Option<Vec<Latest>> = None;
-            let mut sift =
-                |place: usize| sifted.get_or_insert_with(|| latest.to_vec())[place] = Latest::default();
-            let mut all_bits = [0; SUMMED_AT_ONCE / BLOCK];
-            for (bits, (kinds, wanted)) in
-                all_bits.iter_mut().zip(kinds.chunks(BLOCK).zip(wanted.chunks(BLOCK)))
+    fn sum<const TOGETHER_FROM: u32>(
+        &self,
+        (all, hellos, wanted): (&[Latest], &[PackedHello], &[u8]),
+        seat_at: impl Fn(usize) -> SeatId,
+    ) -> Sum {
+        assert_eq!(all.len(), wanted.len(), "the register has every seat");
+        let load = Load { time: self.time, joined: self.register.sums(), ..Load::default() };
+        let (now_ms, mut sum, mut ages_ms) = (self.time.ms() as u32, Sum { load, unheard: 0 }, 0);
+        for first in (0..all.len()).step_by(CHUNK) {
+            let (end, mut marks) = ((first + CHUNK).min(all.len()), [0; CHUNK]);
+            let latest = &all[first..end];
+            let mut heard = heard_among(latest, now_ms, self.most_w, &mut marks);
+            marks.iter_mut().zip(&wanted[first..end]).for_each(|(kind, wanted)| *kind &= wanted);
+            let chunk = (latest, &hellos[first..end]);
+            if self.place_marked::<TOGETHER_FROM>(chunk, |place| seat_at(first + place), &mut marks, &mut sum)
             {
-                *bits = wanted_among(kinds, wanted);
+                let sifted = latest.iter().zip(marks).map(|(it, mark)| it.with_reading_if(mark != OVERTAKEN));
+                heard = heard_among(&Vec::from_iter(sifted), now_ms, self.most_w, &mut marks);
             }
-            let are_many = all_bits.iter().map(|it| it.count_ones()).sum::<u32>() >= MANY
-                && self.most_w <= MOST_RATING_W;
-            let mut together = are_many.then(|| unusual.get_or_insert_default());
-            let wanted = || all_bits.into_iter().enumerate().flat_map(|(block, bits)| seats_of(block, bits));
-            if !are_many {
-                wanted().for_each(|place| self.register.preload(seat_at(first + place as usize)));
-            }
-            for place in wanted() {
-                let (place, seat) = (place as usize, seat_at(first + place as usize));
-                if let Some((unusual, places)) =
-                    together.as_deref_mut().filter(|_| self.is_plain(seat)).map(|it| &mut **it)
-                {
-                    unusual.push(latest[place], self.register.hello(seat));
-                    places.push(place);
-                } else if self.place(seat, &mut load.joined, &mut load.idle) == Some(false) {
-                    unheard += 1;
-                    if latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS) {
-                        sift(place);
-                    }
-                }
-            }
-            if let Some((unusual, places)) = together.map(|it| &mut **it) {
-                unheard += unusual.place(now_ms, self.most_w, &mut load, &mut kinds);
-                if kinds[..places.len()].contains(&1) {
-                    places.iter().zip(kinds).filter(|(_, it)| *it == 1).for_each(|(place, _)| sift(*place));
-                }
-                places.clear();
-            }
-            if let Some(sifted) = sifted {
-                heard = heard_among(&sifted, now_ms, self.most_w, &mut kinds);
-            }
-            ages_ms += heard.add_to(&mut load);
+            ages_ms += heard.add_to(&mut sum.load);
         }
-        load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
-        Sum { load, unheard }
+        sum.load.age_ms = ages_ms.checked_div(sum.load.devices.into()).unwrap_or(0) as u16;
+        sum
+    }
+
+    /// Places a chunk's seats whose mark is not 0. Returns whether any mark has become [`OVERTAKEN`]. Mostly none has.
+    #[inline(always)]
+    fn place_marked<const TOGETHER_FROM: u32>(
+        &self,
+        (latest, hellos): (&[Latest], &[PackedHello]),
+        seat_at: impl Fn(usize) -> SeatId,
+        marks: &mut [u8; CHUNK],
+        Sum { load, unheard }: &mut Sum,
+    ) -> bool {
+        let mut left = Places::of(marks, u8::MAX);
+        if left.count() == 0 {
+            return false;
+        }
+        if left.count() >= TOGETHER_FROM && self.most_w <= MOST_RATING_W {
+            let mut vacant = Places::default();
+            if !self.are_taken(seat_at(0)..seat_at(latest.len() - 1) + 1) {
+                let is_vacant = |place: &usize| !self.are_taken(seat_at(*place)..seat_at(*place) + 1);
+                for place in left.iter().filter(is_vacant) {
+                    marks[place] = 0;
+                    vacant.0[place / BLOCK] |= 1 << (place % BLOCK);
+                }
+            }
+            let (now_ms, register_ms) = (self.time.ms() as u32, self.register.hellos().1);
+            let seats = Unusual { latest, hellos, now_ms, register_ms, most_w: self.most_w };
+            *unheard += unusual::place(seats, marks, load);
+            vacant.iter().for_each(|place| marks[place] = LEFT);
+            left = Places::of(marks, LEFT);
+        }
+        left.iter().for_each(|place| self.register.preload(seat_at(place)));
+        for place in left.iter() {
+            let is_unheard = self.place(seat_at(place), &mut load.joined, &mut load.idle) == Some(false);
+            let is_fresh = latest[place].read_ms_ago(self.time).is_some_and(|it| it < HEARD_MS);
+            marks[place] = if is_unheard && is_fresh { OVERTAKEN } else { 0 };
+            *unheard += u32::from(is_unheard);
+        }
+        marks.iter().fold(0, |any, mark| any | mark) & OVERTAKEN != 0
     }
 
     /// [Places](Joined::place) a seat. Returns whether it is heard, unless it has no word.
@@ -140,24 +150,17 @@ impl Seats<'_> {
     fn words(&self, seat: SeatId) -> (Option<Reading>, Option<Hello>) {
         let (reading, hello) =
             (self.latest[seat as usize].reading(self.time, self.most_w), self.register.hello(seat));
-        if self.is_taken(seat) {
+        if self.are_taken(seat..seat + 1) {
             return (reading, hello);
         }
         (reading.filter(|it| it.age_ms < HEARD_MS), hello.map(|it| Hello { baseline_w: 0, ..it }))
     }
 
+    /// Whether one run of taken seats has them all.
     #[inline(always)]
-    fn is_taken(&self, seat: SeatId) -> bool {
-        let next = if self.taken.len() == 1 { 0 } else { self.taken.partition_point(|it| it.end <= seat) };
-        self.taken.get(next).is_some_and(|it| it.contains(&seat))
-    }
-
-    /// Whether [`Unusual`] can place it.
-    #[inline(always)]
-    fn is_plain(&self, seat: SeatId) -> bool {
-        self.latest[seat as usize].power_w().unsigned_abs() <= self.most_w
-            && self.register.oversized_w(seat) == 0
-            && self.is_taken(seat)
+    fn are_taken(&self, Range { start, end }: Range<SeatId>) -> bool {
+        let next = if self.taken.len() == 1 { 0 } else { self.taken.partition_point(|it| it.end <= start) };
+        self.taken.get(next).is_some_and(|it| it.start <= start && end <= it.end)
     }
 
     /// For how long time alone leaves a seat in the part that it is in, if that is [`Joined::gone`] or none. Otherwise 0.
@@ -180,12 +183,107 @@ impl Seats<'_> {
     }
 }
 
-/// A bit for each of up to 64 seats that is of a wanted kind.
-#[inline(always)]
-fn wanted_among(kinds: &[u8], wanted: &[u8]) -> u64 {
-    let both = || kinds.iter().zip(wanted).map(|(kind, wanted)| kind & wanted);
-    if both().fold(0, |any, it| any | it) == 0 {
-        return 0;
+/// A bit for each place in a chunk.
+#[derive(Clone, Copy, Default)]
+struct Places([u64; CHUNK / BLOCK]);
+
+impl Places {
+    /// Those whose mark has any of these `bits`. No mark has its highest bit set.
+    #[inline(always)]
+    fn of(marks: &[u8; CHUNK], bits: u8) -> Self {
+        const ONES: u64 = u64::MAX / 0xFF;
+        let mut places = Self::default();
+        for (index, eight) in marks.as_chunks().0.iter().enumerate() {
+            let highest =
+                ((u64::from_le_bytes(*eight) & (ONES * u64::from(bits))) + ONES * 0x7F) & (ONES * 0x80);
+            // The product has the highest bit of each of the eight bytes in its own highest byte.
+            places.0[index / 8] |= highest.wrapping_mul(0x0002_0408_1020_4081) >> 56 << (index % 8 * 8);
+        }
+        places
     }
-    both().enumerate().fold(0, |bits, (place, it)| bits | u64::from(it != 0) << place)
+
+    fn count(self) -> u32 {
+        self.0.iter().map(|it| it.count_ones()).sum()
+    }
+
+    fn iter(self) -> impl Iterator<Item = usize> {
+        self.0.into_iter().enumerate().flat_map(|(block, bits)| seats_of(block, bits)).map(|it| it as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::census::{Entry, Word};
+    use nordlicht_core::{Mono, Roster};
+    use nordlicht_wire::{Claim, Meter};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const SEATS: SeatId = 1100;
+    /// The low bits of both clocks have just wrapped.
+    const NOW_MS: u64 = (400 << 32) + 700;
+    const REGISTER_MS: u64 = (1 << 32) + 2000;
+
+    fn any_seat(rng: &mut SmallRng) -> Latest {
+        let (most_w, oldest_ms) =
+            ([3000, 30_000, 1_000_000][rng.random_range(0..3)], [2000, 9000][rng.random_range(0..2)]);
+        let report = rng.random::<u32>() & 0x83FF_0303 & if rng.random() { 0x03FF_FFFF } else { 0xFF };
+        let reading = rng.random_range(-most_w..most_w) << 11
+            | rng.random_range(0..1 << 10)
+            | i32::from(rng.random_bool(0.9)) << 10;
+        let time_ms = (NOW_MS + 100 - rng.random_range(0..oldest_ms)) as u32;
+        Latest::from_words([rng.random::<u32>() & 0x0FFF_0FFF, report, reading.cast_unsigned(), time_ms])
+    }
+
+    fn any_word(rng: &mut SmallRng, seat: SeatId) -> Word {
+        let most_w = [3000, 30_000, 9_000_000][rng.random_range(0..3)];
+        let [up_w, down_w] = [(); 2].map(|()| rng.random_range(0..most_w as u32));
+        let (baseline_w, meter) = (rng.random_range(-most_w..most_w), Meter::from_bits(rng.random()));
+        let entry = Entry {
+            seat,
+            device: seat,
+            hello: (1, rng.random()),
+            claim: Some(Claim { baseline_w, up_w, down_w, meter, ..Claim::default() }),
+            lacks_acks: rng.random(),
+            is_joining: rng.random(),
+            life_ms: if rng.random_bool(0.8) { 9000 } else { 0 },
+            ..Entry::default()
+        };
+        Word { entry, age_ms: rng.random_range(0..8000), former_claim: None }
+    }
+
+    #[test]
+    fn seats_that_are_placed_together_add_what_they_do_one_by_one() {
+        let (roster, now) = (Roster::numbered(&[SEATS], 1), Mono(REGISTER_MS * 1000));
+        for seed in 0..60 {
+            let (rng, table) = (&mut SmallRng::seed_from_u64(seed), roster.table(0).unwrap());
+            let most_w = [5000, 100_000, MOST_RATING_W][seed as usize % 3];
+            let (latest, mut register) =
+                (Vec::from_iter((0..SEATS).map(|_| any_seat(rng))), Register::default());
+            register.make_room(latest.len());
+            for _ in 0..2 {
+                let words = (0..SEATS).map(|seat| any_word(rng, seat)).filter(|it| it.entry.hello.1 % 3 > 0);
+                register.on_words(now, &words.collect(), table);
+            }
+            register.tick(now, table, most_w, |_| {});
+            let taken = [0..rng.random_range(1..600), 600..601, rng.random_range(602..900)..SEATS];
+            let time = ClusterTime(NOW_MS * 1000);
+            let seats = Seats { latest: &latest, register: &register, time, most_w, taken: &taken };
+            let all = (&latest[..], register.hellos().0, register.wanted());
+            let one_by_one = seats.sum::<{ u32::MAX }>(all, |place| place as SeatId);
+            assert!(one_by_one.unheard > 100 && one_by_one.load.devices > 100, "{one_by_one:?}");
+            assert_eq!(seats.sum_all(), one_by_one, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn places_are_those_of_the_marks_that_have_a_bit() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        for bits in [u8::MAX, LEFT].repeat(50) {
+            let marks = std::array::from_fn(|_| rng.random_range(0..128) * u8::from(rng.random::<bool>()));
+            assert!(Places::of(&marks, bits).iter().eq((0..CHUNK).filter(|it| marks[*it] & bits != 0)));
+        }
+    }
 }
