@@ -20,8 +20,8 @@ use crate::workload::Account;
 const START_S: f32 = 2.0;
 /// However busy the thread is, the lane may expect so many readings for each seat. That starts a quarter of the feeders.
 const LEAST_FOR_A_SEAT: usize = 4;
-/// A step has as many readings as come live in 100 ms, within these bounds. The most are a millisecond's work, and the
-/// turn of a usual feeder.
+/// A step has as many readings as come live in a beat, within these bounds. So no step outlasts a beat, however slow the
+/// core is. The most are a few milliseconds' work, and the turn of a usual feeder.
 const READINGS_IN_A_STEP: [usize; 2] = [64, 32_000];
 /// Turns may bring so many readings, which take 16 bytes each. Half as many may wait out of turn.
 const MOST_READINGS: usize = 4_000_000;
@@ -231,7 +231,8 @@ impl Gateway {
         let most = (lane.past.iter().sum::<usize>() * 3 / 2).max(at_start).max(LEAST_FOR_A_SEAT * seats);
         lane.room = most.clamp(1, MOST_READINGS).saturating_sub(expected);
         (lane.is_full, lane.is_at_work) = (out_of_turn > MOST_READINGS / 2, expected > seats);
-        lane.step = (live_per_s / 10).clamp(READINGS_IN_A_STEP[0], READINGS_IN_A_STEP[1]);
+        lane.step =
+            (live_per_s / BEATS_A_SECOND as usize).clamp(READINGS_IN_A_STEP[0], READINGS_IN_A_STEP[1]);
         lane.step_in = lane.step_in.saturating_sub(live_per_s.div_ceil(BEATS_A_SECOND as usize));
         self.grant_turns();
         // Even a thread that never rests gets somewhere.
