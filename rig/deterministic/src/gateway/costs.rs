@@ -16,8 +16,9 @@ pub const SEAT: u64 = 40;
 pub const PLANE: u64 = 30;
 /// An old reading's share of opening its batch, and queueing the reading.
 pub const QUEUE: u64 = 15;
-/// In place of [`OPEN`] and [`COMMIT`], for an old reading that is taken with many others.
-pub const BULK: u64 = 85;
+/// In place of [`OPEN`] and [`COMMIT`], for an old reading that is taken with many others. With its share of a frame
+/// and an ack, and its copy, an old reading then costs 0.6 of a live one. `drills/overload/play` prints that as `old_cost`.
+pub const BULK: u64 = 143;
 /// Taking a reading from another gateway's block.
 pub const COPY: u64 = 10;
 /// Sealing and sending an ack.
