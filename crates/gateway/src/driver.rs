@@ -21,6 +21,7 @@ use crate::disk_threads::DiskThreads;
 use crate::intake::pool::MOST_WORKERS;
 use crate::live::{Baselines, PowerFiles, PowerJob};
 use crate::pulse::Pulse;
+use crate::reserve::Reserve;
 use crate::sockets::{self, Reader};
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
@@ -112,6 +113,7 @@ fn serve(
 ) -> Result<()> {
     let fds = Vec::from_iter(socket.fds());
     let (mut turns, mut map_version, mut leave_by) = (Turns::default(), 0, None);
+    let reserve = Reserve::start()?;
     let io = &mut Io {
         pulse: Pulse::start(node.handle())?,
         node,
@@ -141,6 +143,7 @@ fn serve(
         io.node.flush(&mut io.out);
         io.dropped_reads += disk.submit(io.now(), gateway.take_disk_work())?;
         gateway.limit_side_work(&disk.budget);
+        reserve.follow(&gateway.need);
         match rest {
             Rest::None => {}
             Rest::Nap(nap) => io.node.wait(nap, &[]),

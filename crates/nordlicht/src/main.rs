@@ -1,9 +1,11 @@
 //! The `nordlicht` command line. Each crate brings its own subcommands.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
+use std::ffi::c_long;
 use std::net::SocketAddr;
 use std::panic::PanicHookInfo;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, value_parser};
 use nordlicht_runtime::{finish_logging, health};
@@ -92,7 +94,10 @@ fn main() -> ExitCode {
         Cli::Agent(command) => command.run(),
         Cli::Iec104(command) => command.run(),
         Cli::Runtime(command) => command.run(nordlicht_operator::may_forget_token_key),
-        Cli::Gateway(command) => command.run(),
+        Cli::Gateway(command) => {
+            keep_freed_memory(nordlicht_gateway::KEEP_FREED_MEMORY);
+            command.run()
+        }
         Cli::Controller(command) => command.run(),
         Cli::Relay(command) => command.run(),
         Cli::Concentrator(command) => command.run(),
@@ -104,6 +109,11 @@ fn main() -> ExitCode {
     let outcome = outcome.and_then(|code| nordlicht_runtime::start_again_if_asked().map(|()| code));
     finish_logging(&outcome.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
     outcome.unwrap_or(ExitCode::from(2))
+}
+
+fn keep_freed_memory(span: Duration) {
+    let factor = mimalloc::option_get(mimalloc::sys::mi_option_arena_purge_mult).max(1);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, span.as_millis() as c_long / factor);
 }
 
 /// The standard report would wait for a stalled log, and leave the process half alive.

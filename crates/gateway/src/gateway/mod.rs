@@ -48,6 +48,7 @@ use crate::replication::formers::Formers;
 use crate::replication::offers::Offers;
 use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
+use crate::reserve::Need;
 use crate::saved_roster::{SavedRoster, Standing};
 use crate::workload::Workload;
 
@@ -96,6 +97,7 @@ pub struct Gateway {
     unique: u128,
     rhythm: Rhythm,
     reported: Mono,
+    pub(crate) need: Need,
 }
 
 impl Gateway {
@@ -142,6 +144,7 @@ impl Gateway {
             unique: random,
             rhythm: Rhythm::new(me.index),
             reported: Mono(0),
+            need: Need::default(),
         }
     }
 

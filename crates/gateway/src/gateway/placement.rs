@@ -118,6 +118,7 @@ impl Gateway {
         if self.feeders.of(id).role.handing_over_since().is_some() {
             self.commit_intake(id, time);
         } else if placement.owner == self.me.index {
+            self.need.on_unrest(now);
             self.recalls.want(id);
             // Its devices may have waited since a former copy died. Much longer, and they would all join and resend.
             if !self.rhythm.to_commit.contains(&id) {

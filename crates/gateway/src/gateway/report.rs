@@ -16,6 +16,8 @@ use crate::saved_roster::Standing;
 /// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, if
 /// feeders wait for a turn, or if it spends that share of the time uniting.
 const BEHIND_ONE_IN: u32 = 10;
+/// By this age a copy has nearly all readings of a window.
+const FULL_AFTER_WINDOWS: u64 = 10;
 
 impl Gateway {
     /// One of its counters, over all threads.
@@ -92,6 +94,10 @@ impl Gateway {
             parting.extend((role.handing_over_since().is_some() || cutoff.is_parting(now)).then_some(id));
             caught_up.extend(catching_up.claim(now, ledger, floor, &self.log));
         }
+        let copied = self.feeders.iter().filter(|(_, it)| matches!(it.role, feeder::Role::Copy(_)));
+        let full_window = time.window().minus(FULL_AFTER_WINDOWS);
+        let copied_readings = copied.map(|(_, it)| it.ledger.mark(full_window).readings as usize).sum();
+        self.need.on_report(now, copied_readings, is_behind);
         let gateway = GatewayReport {
             time,
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
