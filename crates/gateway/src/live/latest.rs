@@ -8,6 +8,7 @@ use nordlicht_core::loads::join::{FORGOTTEN_MS, HEARD_MS, Hello, LATER_MS, Readi
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::{ClusterTime, belief};
+use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
 use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, SeatId, State, Values};
 
@@ -350,15 +351,21 @@ pub fn has_silent(seats: &[Latest], now: ClusterTime) -> bool {
     seats.iter().fold(false, |any, seat| any | seat.is_silent(now))
 }
 
+/// So many seats are summed side by side, each into a sum of its own.
+const LANES: usize = 16;
+/// A seat is loaded from memory while so many before it are summed.
+const SEATS_AHEAD: usize = 128;
+type Lanes = [i32; LANES];
+
 /// The part of a [`Load`] that some seats' devices add while they are heard.
 #[derive(Default)]
 pub struct Heard {
-    devices: i32,
-    overruling: i32,
-    unsure: i32,
-    power_w: i32,
-    ages_ms: i32,
-    idle: [i32; 2],
+    devices: Lanes,
+    overruling: Lanes,
+    unsure: Lanes,
+    power_w: Lanes,
+    ages_ms: Lanes,
+    idle: [Lanes; 2],
     quick: Held,
     slow: Held,
 }
@@ -366,69 +373,92 @@ pub struct Heard {
 /// As [`Holding`].
 #[derive(Default)]
 struct Held {
-    headroom: [i32; 2],
-    outdated: [i32; 2],
-    delivered_w: i32,
-    moved: [i32; 2],
+    headroom: [Lanes; 2],
+    outdated: [Lanes; 2],
+    delivered_w: Lanes,
+    moved: [Lanes; 2],
 }
 
 /// It also writes each seat's [kind](USUAL).
 ///
 /// Inlined into its caller, it was vectorised only in builds with one codegen unit. It is five times slower if not.
 #[multiversion(targets = "simd")]
-pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8]) -> Heard {
-    let mut sums = Heard::default();
-    for (stated, kind) in seats.iter().zip(kinds) {
-        let seat = stated.believed(most_w);
-        let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
-        // A reading is further ahead only after cluster time was set back.
-        let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
-        let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
-        add(&mut sums.devices, is_heard, 1);
-        let is_usual = is_heard & (!holds | is_current) & (stated.power_w().unsigned_abs() <= most_w);
-        *kind = (only_if(!seat.has_reading(), UNREAD.into())
-            | only_if(seat.has_reading() & !is_usual, UNUSUAL.into())
-            | only_if(is_usual, USUAL.into())
-            | only_if(is_usual & (age_ms > LATER_MS), AGED.into())) as u8;
-        add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
-        add(&mut sums.unsure, holds & !is_current, 1);
-        add(&mut sums.power_w, is_heard, seat.power_w());
-        add(&mut sums.ages_ms, is_heard, age_ms.max(0));
-        add_both(&mut sums.idle, is_heard & !holds, offered_w);
-
-        let delivered_w = only_if(is_current, seat.delivered_w());
-        let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
-        sums.quick.add(holds & !seat.is_slow(), is_current, offered_w, [delivered_w, moved_w]);
-        sums.slow.add(holds & seat.is_slow(), is_current, offered_w, [delivered_w, moved_w]);
+pub fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32, kinds: &mut [u8; SUMMED_AT_ONCE]) -> Heard {
+    let (mut sums, (whole, rest), mut last) =
+        (Heard::default(), seats.as_chunks(), [Latest::default(); LANES]);
+    last[..rest.len()].copy_from_slice(rest);
+    for (index, kinds) in
+        kinds.as_chunks_mut::<LANES>().0.iter_mut().enumerate().take(seats.len().div_ceil(LANES))
+    {
+        // The compiler vectorises no loop that prefetches, and the processor alone waits for half of the time.
+        (0..LANES).step_by(4).for_each(|lane| prefetch_at(seats, index * LANES + lane + SEATS_AHEAD));
+        let seats: &[Latest; LANES] = whole.get(index).unwrap_or(&last);
+        for lane in 0..LANES {
+            kinds[lane] = sums.add(lane, seats[lane], now_ms, most_w);
+        }
     }
+    kinds[seats.len()..].fill(0);
     sums
 }
 
 impl Held {
     #[inline(always)]
-    fn add(&mut self, is_its: bool, is_current: bool, offered_w: [i32; 2], [delivered_w, moved_w]: [i32; 2]) {
-        add_both(&mut self.headroom, is_its, offered_w);
-        add_both(&mut self.outdated, is_its & !is_current, offered_w);
-        add(&mut self.delivered_w, is_its, delivered_w);
-        add_both(&mut self.moved, is_its, [moved_w.max(0), moved_w.wrapping_neg().max(0)]);
+    fn add(
+        &mut self,
+        lane: usize,
+        [is_its, is_current]: [bool; 2],
+        offered_w: [i32; 2],
+        [delivered_w, moved_w]: [i32; 2],
+    ) {
+        add_both(&mut self.headroom, lane, is_its, offered_w);
+        add_both(&mut self.outdated, lane, is_its & !is_current, offered_w);
+        add(&mut self.delivered_w[lane], is_its, delivered_w);
+        add_both(&mut self.moved, lane, is_its, [moved_w.max(0), moved_w.wrapping_neg().max(0)]);
     }
 }
 
 impl Heard {
+    /// Returns the seat's kind.
+    #[inline(always)]
+    fn add(&mut self, lane: usize, stated: Latest, now_ms: u32, most_w: u32) -> u8 {
+        let seat = stated.believed(most_w);
+        let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
+        // A reading is further ahead only after cluster time was set back.
+        let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
+        let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
+        add(&mut self.devices[lane], is_heard, 1);
+        add(&mut self.overruling[lane], is_heard & seat.is_in(Mode::Overruling), 1);
+        add(&mut self.unsure[lane], holds & !is_current, 1);
+        add(&mut self.power_w[lane], is_heard, seat.power_w());
+        add(&mut self.ages_ms[lane], is_heard, age_ms.max(0));
+        add_both(&mut self.idle, lane, is_heard & !holds, offered_w);
+
+        let delivered_w = only_if(is_current, seat.delivered_w());
+        let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
+        self.quick.add(lane, [holds & !seat.is_slow(), is_current], offered_w, [delivered_w, moved_w]);
+        self.slow.add(lane, [holds & seat.is_slow(), is_current], offered_w, [delivered_w, moved_w]);
+
+        let is_usual = is_heard & (!holds | is_current) & (stated.power_w().unsigned_abs() <= most_w);
+        (only_if(!seat.has_reading(), UNREAD.into())
+            | only_if(seat.has_reading() & !is_usual, UNUSUAL.into())
+            | only_if(is_usual, USUAL.into())
+            | only_if(is_usual & (age_ms > LATER_MS), AGED.into())) as u8
+    }
+
     /// Returns the sum of the readings' ages.
     pub fn add_to(&self, load: &mut Load) -> u64 {
-        load.devices += self.devices.cast_unsigned();
-        load.overruling += self.overruling.cast_unsigned();
-        load.unsure += self.unsure.cast_unsigned();
-        load.power_w += i64::from(self.power_w);
-        load.idle += headroom(self.idle);
+        load.devices += total(&self.devices).cast_unsigned();
+        load.overruling += total(&self.overruling).cast_unsigned();
+        load.unsure += total(&self.unsure).cast_unsigned();
+        load.power_w += i64::from(total(&self.power_w));
+        load.idle += headroom(&self.idle);
         for (holding, held) in [(&mut load.quick, &self.quick), (&mut load.slow, &self.slow)] {
-            holding.headroom += headroom(held.headroom);
-            holding.outdated += headroom(held.outdated);
-            holding.delivered_w += i64::from(held.delivered_w);
-            holding.moved += headroom(held.moved);
+            holding.headroom += headroom(&held.headroom);
+            holding.outdated += headroom(&held.outdated);
+            holding.delivered_w += i64::from(total(&held.delivered_w));
+            holding.moved += headroom(&held.moved);
         }
-        self.ages_ms as u64
+        total(&self.ages_ms) as u64
     }
 }
 
@@ -443,13 +473,17 @@ pub fn add(sum: &mut i32, condition: bool, value: i32) {
 }
 
 #[inline(always)]
-fn add_both(sums: &mut [i32; 2], condition: bool, values: [i32; 2]) {
-    add(&mut sums[0], condition, values[0]);
-    add(&mut sums[1], condition, values[1]);
+fn add_both(sums: &mut [Lanes; 2], lane: usize, condition: bool, values: [i32; 2]) {
+    add(&mut sums[0][lane], condition, values[0]);
+    add(&mut sums[1][lane], condition, values[1]);
 }
 
-fn headroom([up_w, down_w]: [i32; 2]) -> Headroom {
-    Headroom { up_w: up_w.into(), down_w: down_w.into() }
+fn total(lanes: &Lanes) -> i32 {
+    lanes.iter().fold(0, |sum, lane| sum.wrapping_add(*lane))
+}
+
+fn headroom([up_w, down_w]: &[Lanes; 2]) -> Headroom {
+    Headroom { up_w: total(up_w).into(), down_w: total(down_w).into() }
 }
 
 #[cfg(test)]
