@@ -190,6 +190,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A move costs only what it must](cheaper-moves.md)
 - [A minority without acks, and a return during congestion](minorities-and-congestion.md)
 - [One budget for a gateway's side work](side-work-budget.md)
+- [Cheaper takeovers](cheaper-takeovers.md)
 
 ## Scale
 
