@@ -197,11 +197,12 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
     cluster.run("clear-dispatch all");
     let limited = await_region(&cluster, 0, "limits", |region| region.limited_feeders.len() == 4);
     await_status(&cluster, "Region 0: LIMITED feeders 0 told ");
-    eventually("the limits in the log of commands", || {
+    let limiting = eventually("the limits in the log of commands", || {
         let commands = commands_since(&cluster, limited.window.window_start - 2000)?;
-        commands.iter().any(|command| command.limits == limited.limited_feeders).then_some(())
+        commands.into_iter().find(|command| command.limits == limited.limited_feeders)
     });
-    let reserve = await_windows(&cluster, now_ms(&cluster), 1)[0];
+    // The window of the present time may have begun before that command.
+    let reserve = await_windows(&cluster, Window::of_ms(limiting.time).end_ms(), 1)[0];
     assert!(
         reserve.reserve_up_w.unwrap() + reserve.reserve_down_w.unwrap() < (up_w + down_w) / 4.0,
         "{reserve:?}"
