@@ -11,12 +11,13 @@ use nordlicht_store::{Plane, seats_of};
 use nordlicht_wire::{Interval, SeatId};
 
 use super::intervals::{Intervals, Word};
+use super::words::Words;
 
 #[derive(Clone, Debug, Default)]
 #[repr(align(64))]
 pub struct Entry {
     /// For each slot in turn, a bit for each seat.
-    words: Box<[u64]>,
+    words: Words,
     /// The words of one slot.
     width: u32,
     pub(super) readings: u32,
@@ -68,7 +69,7 @@ impl Entry {
             self.grow(slot.into(), seats.div_ceil(64));
         }
         let range = self.range(slot);
-        &mut self.words[range]
+        &mut self.words.to_mut()[range]
     }
 
     #[inline]
@@ -99,7 +100,7 @@ impl Entry {
         for (new, old) in words.chunks_mut(width).zip(self.words.chunks(self.width().max(1))) {
             new[..old.len()].copy_from_slice(old);
         }
-        (self.words, self.width) = (words.into(), width as u32);
+        (self.words, self.width) = (Words::Own(words.into()), width as u32);
     }
 
     /// Loads its first bits.
@@ -146,7 +147,7 @@ impl Entry {
             }
         }
         let Range { start, end } = self.range(slot);
-        let (earlier, bits) = self.words[..end].split_at_mut(start);
+        let (earlier, bits) = self.words.to_mut()[..end].split_at_mut(start);
         let intervals = self.unusual.as_mut().map(|it| &mut it.intervals);
         Some(Claims { bits, earlier, interval, intervals })
     }
@@ -232,8 +233,17 @@ impl Entry {
         self.publish(published);
     }
 
-    /// For a window that is unlikely to change again.
-    pub(super) fn pack(&mut self) {
+    /// For consecutive windows that are unlikely to change again.
+    pub(super) fn pack_all(entries: &mut [Self]) {
+        for at in 0..entries.len() {
+            entries[at].pack();
+            if let [.., before, entry] = &mut entries[..=at] {
+                entry.words.share(&mut before.words);
+            }
+        }
+    }
+
+    fn pack(&mut self) {
         if let Stored::Plain(sums) = &self.sums {
             // An owner has usually published all, and a copy nothing.
             let published = Some(sums.published).filter(|it| it.readings > 0 && it != sums.planes.sums());
@@ -304,6 +314,26 @@ mod tests {
     use nordlicht_wire::Values;
 
     use super::*;
+
+    #[test]
+    fn packed_windows_with_the_same_seats_share_their_bits_until_one_gets_a_reading() {
+        let claim =
+            |entry: &mut Entry, seat| entry.claims((0, Interval::Ms200), 100, true).unwrap().claim(seat);
+        let mut entries = [3, 3, 3, 3, 70].map(|seat| {
+            let mut entry = Entry::default();
+            claim(&mut entry, seat);
+            entry
+        });
+        let places =
+            |entries: &[Entry]| BTreeSet::from_iter(entries.iter().map(|it| it.bits(0).as_ptr())).len();
+        Entry::pack_all(&mut entries);
+        assert_eq!(places(&entries), 2);
+        claim(&mut entries[0], 4);
+        let late = Encoder::default().encode(0, &[Row { seat: 5, ..Row::default() }]);
+        late.planes().for_each(|plane| entries[2].set_bits(&plane, &mut &[][..]));
+        Entry::pack_all(&mut entries);
+        assert_eq!(entries.each_ref().map(|it| it.bits(0)), [[24, 0], [8, 0], [40, 0], [8, 0], [0, 64]]);
+    }
 
     #[test]
     fn packing_changes_no_totals_whatever_was_published() {

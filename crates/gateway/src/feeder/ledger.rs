@@ -168,7 +168,7 @@ impl Ledger {
         for (_, entries) in
             self.spans.iter_mut().rev().skip(PLAIN_SPANS).take_while(|(span, _)| *span >= self.plain_from)
         {
-            entries.iter_mut().for_each(Entry::pack);
+            Entry::pack_all(&mut entries[..]);
         }
         self.plain_from = self.spans.iter().nth_back(PLAIN_SPANS - 1).map_or(Span(0), |(span, _)| *span);
     }

@@ -8,6 +8,7 @@ mod ledger;
 mod owned;
 mod successor_notes;
 mod withheld;
+mod words;
 
 use std::collections::BTreeSet;
 use std::io;
