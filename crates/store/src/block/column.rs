@@ -1,91 +1,59 @@
 //! A column of integers as bytes: groups of 64, each packed to the width of its own range.
-
-use bitpacking::{BitPacker, BitPacker1x};
-use multiversion::multiversion;
+//!
+//! A column is the first `count` of some `values`. It is quickest if those go on to the end of the last group.
 
 use super::Damage;
+use super::group::{Extent, GROUP, Group, Lanes, Work, first_lanes, packed_len, padded, perform};
 use super::plane::seats_of;
 use super::varint::{self, Input};
 
-const GROUP: usize = 64;
-const PACK: usize = BitPacker1x::BLOCK_LEN;
 /// A group's first byte is a width in bits, or this plus a count of values that are not zero.
 const SPARSE: u8 = 64;
 
-#[multiversion(targets = "simd")]
-pub fn write(values: &[i32], out: &mut Vec<u8>) {
+/// Where each group starts, and its length.
+#[inline(always)]
+fn groups(count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..count.div_ceil(GROUP)).map(move |index| (index * GROUP, GROUP.min(count - index * GROUP)))
+}
+
+#[inline(always)]
+pub fn write(lanes: impl Lanes, values: &[i32], count: usize, out: &mut Vec<u8>) {
     let mut base = 0;
-    for group in values.chunks(GROUP) {
-        let set = count_set(group);
+    for (start, len) in groups(count) {
+        let mut spare = None;
+        let group = padded(&values[start..], &mut spare);
+        let extent @ Extent { least, width, set } = lanes.extent(group, len);
         if set == 0 {
             out.push(SPARSE);
-            continue;
-        }
-        let (min, width) = range(group);
-        if sparse_len(set, width) < packed_len(group.len(), width) {
-            write_sparse(group, set as u8, out);
+        } else if sparse_len(extent) < packed_len(len, width) {
+            out.push(SPARSE + set as u8);
+            for position in seats_of(0, lanes.set(group) & first_lanes(len)) {
+                out.push(position as u8);
+                varint::put_signed(out, group[position as usize].into());
+            }
         } else {
             out.push(width);
-            varint::put_signed(out, min.wrapping_sub(base).into());
-            base = min;
-            write_packed(group, base, width, out);
+            varint::put_signed(out, least.wrapping_sub(base).into());
+            base = least;
+            lanes.pack(group, len, (base, width), out);
         }
     }
 }
 
 /// About how many bytes [`write`] would make of the values.
-pub fn estimate(values: &[i32]) -> usize {
-    let len = |group: &[i32]| {
-        let width = range(group).1;
-        sparse_len(count_set(group), width).min(packed_len(group.len(), width))
-    };
-    values.chunks(GROUP).map(len).sum()
-}
-
 #[inline(always)]
-fn count_set(group: &[i32]) -> u32 {
-    group.iter().map(|&value| u32::from(value != 0)).sum()
-}
-
-/// The least value, and the bits that the others need above it.
-#[inline(always)]
-fn range(group: &[i32]) -> (i32, u8) {
-    let (min, max) =
-        group.iter().fold((i32::MAX, i32::MIN), |(min, max), &value| (min.min(value), max.max(value)));
-    (min, (u32::BITS - max.abs_diff(min).leading_zeros()) as u8)
-}
-
-fn sparse_len(set: u32, width: u8) -> usize {
-    set as usize * (1 + usize::from(width + 1).div_ceil(7))
-}
-
-fn packed_len(count: usize, width: u8) -> usize {
-    (count * usize::from(width)).div_ceil(8)
-}
-
-#[inline(always)]
-fn write_sparse(group: &[i32], set: u8, out: &mut Vec<u8>) {
-    out.push(SPARSE + set);
-    let positions =
-        (0..).zip(group).fold(0, |bits, (at, &value): (u64, _)| bits | u64::from(value != 0) << at);
-    for position in seats_of(0, positions) {
-        out.push(position as u8);
-        varint::put_signed(out, group[position as usize].into());
+pub fn estimate(lanes: impl Lanes, values: &[i32], count: usize) -> usize {
+    let mut bytes = 0;
+    for (start, len) in groups(count) {
+        let extent = lanes.extent(padded(&values[start..], &mut None), len);
+        bytes += sparse_len(extent).min(packed_len(len, extent.width));
     }
+    bytes
 }
 
 #[inline(always)]
-fn write_packed(group: &[i32], base: i32, width: u8, out: &mut Vec<u8>) {
-    let mut above = [0; GROUP];
-    for (above, value) in above.iter_mut().zip(group) {
-        *above = value.wrapping_sub(base).cast_unsigned();
-    }
-    let mut packed = [0; GROUP * 4];
-    for (index, pack) in above.chunks(PACK).enumerate() {
-        BitPacker1x::new().compress(pack, &mut packed[packed_len(index * PACK, width)..], width);
-    }
-    // Values are packed from the lowest bit up, so a short group's padding is a suffix.
-    out.extend_from_slice(&packed[..packed_len(group.len(), width)]);
+fn sparse_len(Extent { width, set, .. }: Extent) -> usize {
+    set as usize * (2 + usize::from(width) / 7)
 }
 
 /// Whether the next column has only zeroes.
@@ -95,42 +63,48 @@ pub fn is_zero(input: Input, count: usize) -> bool {
 
 /// Replaces `values` with the next column.
 pub fn read(input: &mut Input, count: usize, values: &mut Vec<i32>) -> Result<(), Damage> {
-    values.clear();
-    values.resize(count, 0);
+    struct Read<'a, 'b>(&'a mut Input<'b>, usize, &'a mut [Group]);
+
+    impl Work for Read<'_, '_> {
+        type Outcome = Result<(), Damage>;
+
+        #[inline(always)]
+        fn with(self, lanes: impl Lanes) -> Self::Outcome {
+            read_groups(lanes, self.0, self.1, self.2)
+        }
+    }
+
+    values.resize(count.next_multiple_of(GROUP), 0);
+    let outcome = perform(Read(input, count, values.as_chunks_mut().0));
+    values.truncate(count);
+    outcome
+}
+
+/// The same into groups that have room for it.
+#[inline(always)]
+pub fn read_groups(
+    lanes: impl Lanes,
+    input: &mut Input,
+    count: usize,
+    values: &mut [Group],
+) -> Result<(), Damage> {
     let mut base = 0i32;
-    for group in values.chunks_mut(GROUP) {
+    for ((_, len), group) in groups(count).zip(values) {
         match input.byte()? {
             width @ 0..=32 => {
                 base = base.wrapping_add(input.signed()? as i32);
                 let rest = input.0;
-                input.take(packed_len(group.len(), width))?;
-                read_packed(rest, base, width, group);
+                input.take(packed_len(len, width))?;
+                lanes.unpack(padded(rest, &mut None), (base, width), group);
             }
             first => {
+                *group = [0; GROUP];
                 for _ in 0..first.checked_sub(SPARSE).ok_or(Damage::Malformed)? {
                     let position = usize::from(input.byte()?);
-                    *group.get_mut(position).ok_or(Damage::Malformed)? = input.signed()? as i32;
+                    *group[..len].get_mut(position).ok_or(Damage::Malformed)? = input.signed()? as i32;
                 }
             }
         }
     }
     Ok(())
-}
-
-/// Whatever follows a short group's bytes gives values that are not used.
-fn read_packed(packed: &[u8], base: i32, width: u8, group: &mut [i32]) {
-    let mut padded;
-    let mut packed = packed;
-    if packed.len() < packed_len(GROUP, width) {
-        padded = [0; GROUP * 4];
-        padded[..packed.len()].copy_from_slice(packed);
-        packed = &padded;
-    }
-    let mut above = [0; GROUP];
-    for (index, pack) in above.chunks_mut(PACK).enumerate() {
-        BitPacker1x::new().decompress(&packed[packed_len(index * PACK, width)..], pack, width);
-    }
-    for (value, above) in group.iter_mut().zip(above) {
-        *value = base.wrapping_add_unsigned(above);
-    }
 }

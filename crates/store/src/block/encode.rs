@@ -9,6 +9,7 @@ use nordlicht_wire::{FeederId, Interval, Seat, Window, phase_ms};
 use super::decode::CARRIED;
 use super::fingerprint::Hasher;
 use super::grid::{Grid, place};
+use super::group::{GROUP, Lanes, Work, perform};
 use super::history::{History, Previous};
 use super::{Block, CHECKSUM, Cell, Columns, LENGTH, MAGIC, Outline, VERSION, column, plane, varint};
 use crate::{Row, Span};
@@ -142,7 +143,7 @@ impl Draft {
         self.mhz.resize(self.cells.len(), 0);
         let Columns { timing, frequency, power, state, power_change, state_change } = &mut self.columns;
         for column in [timing, frequency, power, state, power_change, state_change] {
-            column.resize(column.len().max(readings), 0);
+            column.resize(column.len().max(readings + GROUP), 0);
         }
     }
 
@@ -210,18 +211,36 @@ impl Draft {
         let (columns, out) = (&self.columns, &mut self.out);
         let planes = self.planes_start..out.len();
         varint::put(out, first as u64);
-        column::write(&columns.timing[..all], out);
-        column::write(&columns.frequency[..all], out);
-        column::write(&columns.power[..first], out);
-        column::write(&columns.state[..first], out);
-        column::write(&columns.power_change[..all - first], out);
-        column::write(&columns.state_change[..all - first], out);
+        perform(WriteColumns { columns, filled: self.filled, out });
         let len = u32::try_from(out.len()).expect("a block is under 4 GiB");
         out[LENGTH].copy_from_slice(&len.to_le_bytes());
         let checksum = crc32c::crc32c(&out[CHECKSUM.end..]);
         out[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
         let (bytes, outline) = (Bytes::copy_from_slice(out), std::mem::take(&mut self.outline));
         Block { bytes, feeder: self.feeder, span: self.span, readings: all as u32, outline, planes }
+    }
+}
+
+struct WriteColumns<'a> {
+    columns: &'a Columns,
+    /// As in [`Draft`].
+    filled: (usize, usize),
+    out: &'a mut Vec<u8>,
+}
+
+impl Work for WriteColumns<'_> {
+    type Outcome = ();
+
+    #[inline(always)]
+    fn with(self, lanes: impl Lanes) {
+        let Columns { timing, frequency, power, state, power_change, state_change } = self.columns;
+        let (all, first) = self.filled;
+        let counts = [all, all, first, first, all - first, all - first];
+        for (values, count) in
+            [timing, frequency, power, state, power_change, state_change].into_iter().zip(counts)
+        {
+            column::write(lanes, values, count, self.out);
+        }
     }
 }
 

@@ -16,12 +16,25 @@ impl Hasher {
     /// `place` is its plane's, and `timing` is as in the timing column.
     #[inline]
     pub fn of(self, place: u16, seat: SeatId, timing: u16, values: Values) -> u64 {
-        let Values { power_w, frequency_mhz, state, .. } = values;
-        let when = u64::from(seat) << 32 | u64::from(place) << 16 | u64::from(timing);
-        let values =
-            u64::from(power_w.cast_unsigned()) << 32 | u64::from(frequency_mhz) << 8 | u64::from(state.0);
-        fold(fold(when ^ self.0) ^ values)
+        fold(fold(self.when(place, seat, timing)) ^ what(values))
     }
+
+    #[inline(always)]
+    pub fn when(self, place: u16, seat: SeatId, timing: u16) -> u64 {
+        (u64::from(seat) << 32 | u64::from(place) << 16 | u64::from(timing)) ^ self.0
+    }
+}
+
+#[inline(always)]
+pub fn what(Values { power_w, frequency_mhz, state, .. }: Values) -> u64 {
+    u64::from(power_w.cast_unsigned()) << 32 | u64::from(frequency_mhz) << 8 | u64::from(state.0)
+}
+
+/// Of readings whose two words are made beforehand. That gains by vectors, and this would lose, so it is kept from
+/// callers that have them.
+#[inline(never)]
+pub fn sum(whens: &[u64], whats: &[u64]) -> u64 {
+    whens.iter().zip(whats).map(|(when, what)| fold(fold(*when) ^ what)).fold(0, u64::wrapping_add)
 }
 
 #[inline]

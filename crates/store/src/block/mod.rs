@@ -7,6 +7,7 @@ mod decode;
 mod encode;
 mod fingerprint;
 mod grid;
+mod group;
 mod history;
 pub(crate) mod packed;
 pub(crate) mod plane;

@@ -5,6 +5,7 @@
 //! [`Block::parse`](super::Block::parse) turns it into
 //! an ordinary block. It has room for one reading in each slot, so a span with more is sealed as an ordinary block.
 
+mod by_seat;
 mod pack;
 mod series;
 mod table;

@@ -1,14 +1,15 @@
 //! From the blocks of one feeder and one span to a packed block.
 
-use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Planes;
 use nordlicht_wire::Values;
 
-use super::series::{Coder, PLACES, Series};
+use super::by_seat::BySeat;
+use super::series::{Coder, Content, PLACES, Series, any};
 use super::table::Table;
 use super::{LARGE, SMALL, WindowTotals};
+use crate::block::group::{Lanes, Work, perform};
 use crate::block::{CHECKSUM, plane, varint};
 use crate::{Block, Encoder};
 
@@ -16,6 +17,8 @@ use crate::{Block, Encoder};
 const FEWEST_PLANES: usize = 4;
 /// From so many readings in a plane on, totals add under 4% to a block.
 const LARGE_PLANE: usize = 500;
+/// With fewer seats of a word that have every plane, it is quicker to pick each one's readings out.
+const FEWEST_TO_TURN: u32 = 24;
 
 pub struct Packed<'a> {
     pub bytes: &'a [u8],
@@ -28,10 +31,12 @@ pub struct Packed<'a> {
 #[derive(Default)]
 pub struct Packer {
     table: Table,
-    /// By window: the readings beyond each device's first, and the devices whose readings have two intervals.
-    crowded: Vec<(u32, u32)>,
+    /// By window: the devices whose readings have two intervals.
+    conflicts: Vec<u32>,
     series: Box<Series>,
-    coder: Coder,
+    content: Box<Content>,
+    by_seat: BySeat,
+    coder: Box<Coder>,
     encoder: Encoder,
     out: Vec<u8>,
 }
@@ -79,10 +84,10 @@ impl Packer {
             varint::put_signed(&mut self.out, i64::from(mhz) - i64::from(last.1));
             last = (place, mhz);
         }
-        write_series(self, is_large);
+        perform(WriteSeries(self, is_large));
         if is_large {
             let (totals, mut len) =
-                (postcard::to_stdvec(&totals(self)).expect("plain data encodes"), Vec::new());
+                (postcard::to_stdvec(&perform(AddUp(self))).expect("plain data encodes"), Vec::new());
             varint::put(&mut len, totals.len() as u64);
             self.out.splice(totals_at..totals_at, len.into_iter().chain(totals));
         }
@@ -92,51 +97,72 @@ impl Packer {
     }
 }
 
-#[multiversion(targets = "simd")]
-fn write_series(packer: &mut Packer, is_large: bool) {
-    let Packer { table, crowded, series, coder, out, .. } = packer;
-    crowded.clear();
-    crowded.resize(PLACES / 8, (0, 0));
-    let (has_later_slots, mut next_word) = (table.planes.iter().any(|(place, _)| place % 8 > 0), 0);
-    for (at, &word) in table.words.iter().enumerate() {
-        let (seats, whole) = table.seats(at);
-        varint::put(out, (word - next_word).into());
-        out.extend(seats.to_le_bytes());
-        next_word = word + 1;
-        let length = out.len()..out.len() + if is_large { 4 } else { 0 };
-        out.resize(length.end, 0);
-        for seat in plane::seats_of(0, seats) {
-            table.series(at, seat as usize, whole >> seat & 1 == 1, series);
-            coder.write(series, out);
-            if has_later_slots {
-                count_crowded(series, coder, crowded);
+/// With whether the block is large.
+struct WriteSeries<'a>(&'a mut Packer, bool);
+
+impl Work for WriteSeries<'_> {
+    type Outcome = ();
+
+    #[inline(always)]
+    fn with(self, lanes: impl Lanes) {
+        let Self(Packer { table, conflicts, series, content, by_seat, coder, out, .. }, is_large) = self;
+        conflicts.clear();
+        conflicts.resize(PLACES / 8, 0);
+        let mut next_word = 0;
+        for (at, &word) in table.words.iter().enumerate() {
+            let (seats, whole) = table.seats(at);
+            varint::put(out, (word - next_word).into());
+            out.extend(seats.to_le_bytes());
+            next_word = word + 1;
+            let length = out.len()..out.len() + if is_large { 4 } else { 0 };
+            out.resize(length.end, 0);
+            let turned = if whole.count_ones() >= FEWEST_TO_TURN { whole } else { 0 };
+            if turned != 0 {
+                by_seat.turn(lanes, table.rows(at));
             }
-        }
-        if is_large {
-            coder.forget_planes();
-            let bytes = (out.len() - length.end) as u32;
-            out[length].copy_from_slice(&bytes.to_le_bytes());
+            for seat in plane::seats_of(0, seats).map(|seat| seat as usize) {
+                table.series(at, seat, whole >> seat & 1 == 1, series);
+                let columns @ [.., timings] = match turned >> seat & 1 {
+                    1 => by_seat.of(seat),
+                    _ => table.content(at, seat, series, content),
+                };
+                coder.write(lanes, series, columns, out);
+                if series.is_timed && any(timings, series.len, |timing| timing ^ timings[0]) & 3 != 0 {
+                    count_conflicts(series.times(coder, timings), conflicts);
+                }
+            }
+            if is_large {
+                coder.forget_planes();
+                let bytes = (out.len() - length.end) as u32;
+                out[length].copy_from_slice(&bytes.to_le_bytes());
+            }
         }
     }
 }
 
 /// The sums are those of the log's planes. The medians are found anew.
-#[multiversion(targets = "simd")]
-fn totals(packer: &Packer) -> WindowTotals {
-    let (mut all, mut mhz, mut position) = (WindowTotals::new(), Vec::new(), 0);
-    for window in packer.table.planes.chunk_by(|a, b| a.0 / 8 == b.0 / 8) {
-        let mut planes = Planes::default();
-        for &(place, mut totals) in window {
-            packer.table.frequencies(position, &mut mhz);
-            totals.breakdown.spread = Spread::of_new(&mhz, totals.readings);
-            planes.add(place as u8 % 8, totals);
-            position += 1;
+struct AddUp<'a>(&'a Packer);
+
+impl Work for AddUp<'_> {
+    type Outcome = WindowTotals;
+
+    #[inline(always)]
+    fn with(self, lanes: impl Lanes) -> WindowTotals {
+        let (Packer { table, conflicts, .. }, mut all) = (self.0, WindowTotals::new());
+        let (mut mhz, mut first) = (Vec::new(), 0);
+        for window in table.planes.chunk_by(|a, b| a.0 / 8 == b.0 / 8) {
+            let (mut planes, index) = (Planes::default(), window[0].0 / 8);
+            for (position, &(place, mut totals)) in (first..).zip(window) {
+                table.frequencies(lanes, position, &mut mhz);
+                totals.breakdown.spread = Spread::of_new(&mhz, totals.readings);
+                planes.add(place as u8 % 8, totals);
+            }
+            let totals = planes.totals(table.devices(first..first + window.len()));
+            all.push((index as u8, Totals { conflicts: conflicts[usize::from(index)], ..totals }));
+            first += window.len();
         }
-        let (further, conflicts) = packer.crowded[usize::from(window[0].0 / 8)];
-        let totals = Totals { conflicts, ..planes.totals(planes.sums().readings - further) };
-        all.push(((window[0].0 / 8) as u8, totals));
+        all
     }
-    all
 }
 
 fn mean_mhz(totals: &Totals) -> u16 {
@@ -144,14 +170,12 @@ fn mean_mhz(totals: &Totals) -> u16 {
     (totals.frequency_sum_mhz + count / 2).checked_div(count).map_or(Values::NO_FREQUENCY, |mhz| mhz as u16)
 }
 
-fn count_crowded(series: &Series, coder: &Coder, crowded: &mut [(u32, u32)]) {
+fn count_conflicts(times: impl Iterator<Item = (u16, u16)>, conflicts: &mut [u32]) {
     // The last reading's window, and a bit for each interval that the seat has had in it.
     let (mut last, mut intervals) = (u16::MAX, 0u8);
-    for (place, timing, _) in series.readings(coder) {
+    for (place, timing) in times {
         let known = if std::mem::replace(&mut last, place / 8) == place / 8 { intervals } else { 0 };
         intervals = known | 1 << (timing & 3);
-        let (further, conflicts) = &mut crowded[usize::from(last)];
-        *further += u32::from(known != 0);
-        *conflicts += u32::from(known.is_power_of_two() && intervals != known);
+        conflicts[usize::from(last)] += u32::from(known.is_power_of_two() && intervals != known);
     }
 }

@@ -1,12 +1,22 @@
 //! The readings of one seat in a packed block.
 
-use nordlicht_wire::{State, Values};
+use nordlicht_wire::{SeatId, State, Values};
 
 use crate::Span;
+use crate::block::fingerprint::{self, Hasher};
+use crate::block::group::{GROUP, Group, Lanes};
 use crate::block::varint::{self, Input};
 use crate::block::{Damage, column};
 
 pub const PLACES: usize = Span::WINDOWS as usize * 8;
+/// Whole groups for so many values, and room to look one value further.
+const GROUPS: usize = PLACES.div_ceil(GROUP) + 1;
+
+pub type Column = [Group; GROUPS];
+
+/// A *tone* is a reading's mHz above the 8 bits of its state.
+pub const MHZ: u32 = 8;
+const STATE: i32 = 0xFF;
 
 // A series starts with a byte of these.
 /// It lacks some planes. A bitmap follows, or else the last bitmap holds.
@@ -19,28 +29,32 @@ const ONE_FREQUENCY: u8 = 32;
 const COARSE: u8 = 64;
 
 /// The step of meters that follow SunSpec.
-const COARSE_MHZ: u16 = 10;
+const COARSE_MHZ: u32 = 10;
 
-/// One seat's readings, oldest first. Each column has `len` of them.
+/// When one seat has readings, oldest first. Each column has `len` of them.
 pub struct Series {
     pub len: usize,
     /// Among the block's planes.
     pub positions: [u16; PLACES],
-    /// Otherwise all `timings` are taken for 0.
+    /// Otherwise all its timings are taken for 0.
     pub is_timed: bool,
-    /// As in the timing column.
-    pub timings: [u16; PLACES],
-    pub states: [u8; PLACES],
-    pub power_w: [i32; PLACES],
-    pub mhz: [u16; PLACES],
     /// It has every plane.
     is_whole: bool,
 }
 
 impl Default for Series {
     fn default() -> Self {
-        let (positions, timings, states, power_w, mhz) = ([0; _], [0; _], [0; _], [0; _], [0; _]);
-        Self { len: 0, positions, is_timed: false, timings, states, power_w, mhz, is_whole: true }
+        Self { len: 0, positions: [0; _], is_timed: false, is_whole: true }
+    }
+}
+
+/// The watts, the tones and the timings of a [`Series`]. Timings are as in the timing column.
+#[repr(align(64))]
+pub struct Content(pub [Column; 3]);
+
+impl Default for Content {
+    fn default() -> Self {
+        Self([[[0; _]; _]; _])
     }
 }
 
@@ -66,39 +80,74 @@ impl Series {
         });
     }
 
-    /// Each reading's place, timing and values.
+    /// Each reading's place and timing.
     #[inline(always)]
-    pub fn readings(&self, coder: &Coder) -> impl Iterator<Item = (u16, u16, Values)> {
+    pub fn times(&self, coder: &Coder, timings: &[i32]) -> impl Iterator<Item = (u16, u16)> {
         let timed = if self.is_timed { u16::MAX } else { 0 };
-        (0..self.len.min(PLACES)).map(move |at| {
-            let values = Values::new(self.power_w[at], self.mhz[at], State(self.states[at]));
-            (coder.places[usize::from(self.positions[at])], self.timings[at] & timed, values)
-        })
+        let pairs = self.positions[..self.len].iter().zip(timings);
+        let place = |position: u16| coder.places.as_flattened()[usize::from(position)] as u16;
+        pairs.map(move |(&position, &timing)| (place(position), timing as u16 & timed))
     }
 }
 
+impl Content {
+    #[inline(always)]
+    pub fn columns(&self) -> [&[i32]; 3] {
+        std::array::from_fn(|column| self.0[column].as_flattened())
+    }
+
+    #[inline(always)]
+    pub fn values(&self) -> impl Iterator<Item = Values> {
+        let pairs = self.0[0].as_flattened().iter().zip(self.0[1].as_flattened());
+        pairs.map(|(&power_w, &tone)| values(power_w, tone))
+    }
+}
+
+#[inline(always)]
+fn values(power_w: i32, tone: i32) -> Values {
+    Values::new(power_w, (tone >> MHZ) as u16, State(tone as u8))
+}
+
 /// What the series of one block share.
-#[derive(Default)]
+#[repr(C, align(64))]
 pub struct Coder {
-    /// The places at which the block has readings, rising.
-    places: Vec<u16>,
-    /// The mean frequency at each, in mHz and in coarse steps.
-    means: [Vec<u16>; 2],
+    /// The mean frequency of each plane, in mHz and in coarse steps.
+    means: [Column; 2],
     /// Some of those, for a series that lacks planes.
-    chosen_means: Vec<u16>,
-    /// Over `places`.
+    chosen_means: Column,
+    column: Column,
+    /// Of each plane, rising.
+    places: Column,
+    planes: usize,
+    /// Over the planes.
     bitmap: Vec<u8>,
-    column: Vec<i32>,
+}
+
+impl Default for Coder {
+    fn default() -> Self {
+        let column = [[0; _]; _];
+        Self {
+            means: [column; 2],
+            chosen_means: column,
+            column,
+            places: column,
+            planes: 0,
+            bitmap: Vec::new(),
+        }
+    }
 }
 
 impl Coder {
     /// Takes each plane's place and mean frequency, in order.
     pub fn start(&mut self, planes: &[(u16, u16)]) {
-        (self.places, self.means[0]) = planes.iter().copied().unzip();
-        self.means[1] =
-            self.means[0].iter().map(|mhz| mhz.saturating_add(COARSE_MHZ / 2) / COARSE_MHZ).collect();
+        for (position, &(place, mhz)) in planes.iter().enumerate() {
+            self.places.as_flattened_mut()[position] = place.into();
+            self.means[0].as_flattened_mut()[position] = mhz.into();
+            self.means[1].as_flattened_mut()[position] = coarse(mhz.saturating_add(COARSE_MHZ as u16 / 2)).0;
+        }
+        self.planes = planes.len();
         self.bitmap.clear();
-        self.bitmap.resize(self.places.len().div_ceil(8), 0);
+        self.bitmap.resize(planes.len().div_ceil(8), 0);
     }
 
     /// Makes the next series independent of those before it.
@@ -106,50 +155,80 @@ impl Coder {
         self.bitmap.fill(0);
     }
 
-    /// The series is not empty.
+    /// The series is not empty. The columns of its [`Content`] go on to the end of a group, and one value beyond.
     #[inline(always)]
-    pub fn write(&mut self, series: &Series, out: &mut Vec<u8>) {
+    pub fn write(
+        &mut self,
+        lanes: impl Lanes,
+        series: &Series,
+        [power_w, tones, timings]: [&[i32]; 3],
+        out: &mut Vec<u8>,
+    ) {
         let (start, len) = (out.len(), series.len);
-        let (states, power_w, mhz) = (&series.states[..len], &series.power_w[..len], &series.mhz[..len]);
         out.push(0);
-        let mut form =
-            if len < self.places.len() { self.write_planes(&series.positions[..len], out) } else { 0 };
-        let Self { column: values, means, chosen_means, .. } = self;
+        let mut form = if len < self.planes { self.write_planes(&series.positions[..len], out) } else { 0 };
+        let Self { column, means, chosen_means, planes, .. } = self;
         if series.is_timed {
             form |= TIMING;
-            column::write(fill(values, series.timings[..len].iter().map(|it| i32::from(*it))), out);
+            column::write(lanes, timings, len, out);
         }
-        out.push(states[0]);
-        if states.iter().fold(0, |others, state| others | (state ^ states[0])) != 0 {
+        let (first, changed) = (tones[0], any(tones, len, |tone| tone ^ tones[0]));
+        out.push(first as u8);
+        if changed & STATE != 0 {
             form |= STATES;
-            column::write(fill(values, states.iter().zip(&states[1..]).map(|(a, b)| i32::from(a ^ b))), out);
+            let changes = fill(column, len - 1, [tones, &tones[1..]], |last, next| (last ^ next) & STATE);
+            column::write(lanes, changes, len - 1, out);
         }
 
-        let changes =
-            fill(values, power_w.iter().zip(&power_w[1..]).map(|(last, next)| next.wrapping_sub(*last)));
-        if column::estimate(changes) + 2 < column::estimate(power_w) {
+        let changes = fill(column, len - 1, [power_w, &power_w[1..]], |last, next| next.wrapping_sub(last));
+        let (mut values, mut count) = (power_w, len);
+        if column::estimate(lanes, changes, len - 1) + 2 < column::estimate(lanes, power_w, len) {
             form |= POWER_CHANGES;
             varint::put_signed(out, power_w[0].into());
-            column::write(changes, out);
-        } else {
-            column::write(power_w, out);
+            (values, count) = (changes, len - 1);
         }
+        column::write(lanes, values, count, out);
 
-        if mhz.iter().all(|it| *it == mhz[0]) {
+        let mhz = |tone: i32| (tone >> MHZ) as u16;
+        if changed >> MHZ == 0 {
             form |= ONE_FREQUENCY;
-            out.extend(mhz[0].to_le_bytes());
-        } else if mhz.iter().fold(0, |rests, it| rests | (it % COARSE_MHZ)) == 0 {
-            form |= COARSE;
-            let pairs = mhz.iter().zip(of_series(&means[1], series, chosen_means));
-            column::write(
-                fill(values, pairs.map(|(it, mean)| i32::from(it / COARSE_MHZ) - i32::from(*mean))),
-                out,
-            );
+            out.extend(mhz(first).to_le_bytes());
         } else {
-            let pairs = mhz.iter().zip(of_series(&means[0], series, chosen_means));
-            column::write(fill(values, pairs.map(|(it, mean)| i32::from(*it) - i32::from(*mean))), out);
+            // Nearly every fine meter shows in two readings.
+            let rest = |tone| coarse(mhz(tone)).1;
+            let is_coarse = rest(first) | rest(tones[len - 1]) == 0 && any(tones, len, rest) == 0;
+            let pairs = [tones, of_series(&means[usize::from(is_coarse)], *planes, series, chosen_means)];
+            let above = match is_coarse {
+                true => fill(column, len, pairs, |tone, mean| coarse(mhz(tone)).0 - mean),
+                false => fill(column, len, pairs, |tone, mean| i32::from(mhz(tone)) - mean),
+            };
+            form |= if is_coarse { COARSE } else { 0 };
+            column::write(lanes, above, len, out);
         }
         out[start] = form;
+    }
+
+    /// Of the series that was last read.
+    #[inline(always)]
+    pub fn fingerprint(
+        &mut self,
+        (hasher, seat): (Hasher, SeatId),
+        series: &Series,
+        content: &Content,
+    ) -> u64 {
+        let places = of_series(&self.places, self.planes, series, &mut self.column).as_chunks::<GROUP>().0;
+        let (timed, mut sum) = (if series.is_timed { u16::MAX } else { 0 }, 0u64);
+        for index in 0..series.len.div_ceil(GROUP) {
+            let [places, timings, power_w, tones] =
+                [places, &content.0[2], &content.0[0], &content.0[1]].map(|it| &it[index]);
+            let (mut whens, mut whats) = ([0; GROUP], [0; GROUP]);
+            for at in 0..GROUP {
+                whens[at] = hasher.when(places[at] as u16, seat, timings[at] as u16 & timed);
+                whats[at] = fingerprint::what(values(power_w[at], tones[at]));
+            }
+            sum = sum.wrapping_add(fingerprint::sum(&whens[..GROUP.min(series.len - index * GROUP)], &whats));
+        }
+        sum
     }
 
     fn write_planes(&mut self, positions: &[u16], out: &mut Vec<u8>) -> u8 {
@@ -163,76 +242,111 @@ impl Coder {
         SOME_PLANES | NEW_PLANES
     }
 
-    /// Replaces `series` with the next.
+    /// Replaces `series` and its `content` with the next.
     #[inline(always)]
-    pub fn read(&mut self, input: &mut Input, series: &mut Series) -> Result<(), Damage> {
-        let (form, Self { places, means, chosen_means, bitmap, column }) = (input.byte()?, self);
+    pub fn read(
+        &mut self,
+        lanes: impl Lanes,
+        input: &mut Input,
+        series: &mut Series,
+        Content([power_w, tones, timings]): &mut Content,
+    ) -> Result<(), Damage> {
+        let (form, Self { planes, means, chosen_means, bitmap, column, .. }) = (input.byte()?, self);
         if form & NEW_PLANES != 0 {
             let new = input.take(bitmap.len())?;
             bitmap.copy_from_slice(new);
         }
         match form & SOME_PLANES {
-            0 => series.choose_all(places.len()),
-            _ => series
-                .choose((0..places.len()).map(|position| bitmap[position / 8] >> (position % 8) & 1 == 1)),
+            0 => series.choose_all(*planes),
+            _ => series.choose((0..*planes).map(|position| bitmap[position / 8] >> (position % 8) & 1 == 1)),
         }
         let (len, later) = (series.len, series.len.checked_sub(1).ok_or(Damage::Malformed)?);
         series.is_timed = form & TIMING != 0;
         if series.is_timed {
-            column::read(input, len, column)?;
-            series.timings.iter_mut().zip(&*column).for_each(|(it, &timing)| *it = timing as u16);
+            column::read_groups(lanes, input, len, timings)?;
         }
-        let mut state = input.byte()?;
-        series.states[..len].fill(state);
+        let (mut state, tones) = (input.byte()?, &mut tones[..len.div_ceil(GROUP)]);
+        tones.fill([state.into(); GROUP]);
         if form & STATES != 0 {
-            column::read(input, later, column)?;
-            for (it, &change) in series.states[1..].iter_mut().zip(&*column) {
+            column::read_groups(lanes, input, later, column)?;
+            for (it, &change) in tones.as_flattened_mut()[1..len].iter_mut().zip(column.as_flattened()) {
                 state ^= change as u8;
-                *it = state;
+                *it = state.into();
             }
         }
 
         if form & POWER_CHANGES != 0 {
-            let mut power_w = input.signed()? as i32;
-            series.power_w[0] = power_w;
-            column::read(input, later, column)?;
-            for (it, &change) in series.power_w[1..].iter_mut().zip(&*column) {
-                power_w = power_w.wrapping_add(change);
-                *it = power_w;
+            let mut sum = input.signed()? as i32;
+            power_w[0][0] = sum;
+            column::read_groups(lanes, input, later, column)?;
+            for (it, &change) in power_w.as_flattened_mut()[1..len].iter_mut().zip(column.as_flattened()) {
+                sum = sum.wrapping_add(change);
+                *it = sum;
             }
         } else {
-            column::read(input, len, column)?;
-            series.power_w[..len].copy_from_slice(column);
+            column::read_groups(lanes, input, len, power_w)?;
         }
 
         if form & ONE_FREQUENCY != 0 {
-            series.mhz[..len].fill(u16::from_le_bytes(input.array()?));
+            let mhz = u16::from_le_bytes(input.array()?);
+            tones.as_flattened_mut().iter_mut().for_each(|tone| *tone |= i32::from(mhz) << MHZ);
         } else {
-            let (unit, step) = if form & COARSE != 0 { (1, COARSE_MHZ) } else { (0, 1) };
-            column::read(input, len, column)?;
-            let pairs = column.iter().zip(of_series(&means[unit], series, chosen_means));
-            for (it, (&above, mean)) in series.mhz.iter_mut().zip(pairs) {
-                *it = mean.wrapping_add(above as u16).wrapping_mul(step);
+            let (unit, step) = if form & COARSE != 0 { (1, COARSE_MHZ as u16) } else { (0, 1) };
+            column::read_groups(lanes, input, len, column)?;
+            let means = of_series(&means[unit], *planes, series, chosen_means).as_chunks::<GROUP>().0;
+            for ((tones, above), means) in tones.iter_mut().zip(&*column).zip(means) {
+                let mhz = |at: usize| (means[at].wrapping_add(above[at]) as u16).wrapping_mul(step);
+                (0..GROUP).for_each(|at| tones[at] |= i32::from(mhz(at)) << MHZ);
             }
         }
         Ok(())
     }
 }
 
-/// Of the `means` of all planes, those at which the series has readings.
+/// A frequency in coarse steps, and what is left over.
 #[inline(always)]
-fn of_series<'a>(means: &'a [u16], series: &Series, chosen: &'a mut Vec<u16>) -> &'a [u16] {
-    if series.len == means.len() {
-        return means;
-    }
-    chosen.clear();
-    chosen.extend(series.positions[..series.len].iter().map(|position| means[usize::from(*position)]));
-    chosen
+fn coarse(mhz: u16) -> (i32, i32) {
+    // Exact for 16 bits, and unlike a division it stays within a lane.
+    let steps = (u32::from(mhz) * (1u32 << 19).div_ceil(COARSE_MHZ)) >> 19;
+    (steps as i32, (u32::from(mhz) - steps * COARSE_MHZ) as i32)
 }
 
+/// Of the `means` or the places of all `planes`, those at which the series has readings.
 #[inline(always)]
-fn fill(column: &mut Vec<i32>, values: impl Iterator<Item = i32>) -> &[i32] {
-    column.clear();
-    column.extend(values);
-    column
+fn of_series<'a>(means: &'a Column, planes: usize, series: &Series, chosen: &'a mut Column) -> &'a [i32] {
+    if series.len == planes {
+        return means.as_flattened();
+    }
+    for (mean, &position) in chosen.as_flattened_mut().iter_mut().zip(&series.positions[..series.len]) {
+        *mean = means.as_flattened()[usize::from(position)];
+    }
+    chosen.as_flattened()
+}
+
+/// Makes `len` values from so many pairs. It does whole groups, which need no loop for a remainder.
+#[inline(always)]
+fn fill<'a>(
+    column: &'a mut Column,
+    len: usize,
+    pairs: [&[i32]; 2],
+    make: impl Fn(i32, i32) -> i32,
+) -> &'a [i32] {
+    for (index, group) in column[..len.div_ceil(GROUP)].iter_mut().enumerate() {
+        let [a, b] = [&pairs[0].as_chunks::<GROUP>().0[index], &pairs[1].as_chunks::<GROUP>().0[index]];
+        group.iter_mut().zip(a.iter().zip(b)).for_each(|(value, (&a, &b))| *value = make(a, b));
+    }
+    column.as_flattened()
+}
+
+/// The bits that `bits` gives for any of the first `len` values. It does whole groups too.
+#[inline(always)]
+pub fn any(values: &[i32], len: usize, bits: impl Fn(i32) -> i32) -> i32 {
+    let mut all = 0;
+    for (index, group) in values.as_chunks::<GROUP>().0[..len.div_ceil(GROUP)].iter().enumerate() {
+        let left = (len - index * GROUP) as i32;
+        for (at, &value) in (0..GROUP as i32).zip(group) {
+            all |= bits(value) & (at - left) >> 31;
+        }
+    }
+    all
 }

@@ -5,9 +5,10 @@ use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
-use super::series::{Coder, PLACES, Series};
+use super::series::{Coder, Content, PLACES, Series};
 use super::{LARGE, WindowTotals, is_packed};
 use crate::block::fingerprint::Hasher;
+use crate::block::group::{Lanes, Work, perform};
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
 use crate::{Block, Damage, Row, Span};
@@ -47,8 +48,9 @@ impl<'a> Head<'a> {
 /// Keeps its buffers between blocks.
 #[derive(Default)]
 pub struct Unpacker {
-    coder: Coder,
+    coder: Box<Coder>,
     series: Box<Series>,
+    content: Box<Content>,
 }
 
 impl Unpacker {
@@ -59,8 +61,9 @@ impl Unpacker {
         chosen: impl Fn(SeatId) -> bool,
         out: &mut Vec<Row>,
     ) -> Result<FeederId, Damage> {
-        self.visit(bytes, chosen, |span, seat, series, coder| {
-            for (place, timing, values) in series.readings(coder) {
+        self.visit(bytes, chosen, |span, seat, unpacked| {
+            let Self { coder, series, content } = unpacked;
+            for ((place, timing), values) in series.times(coder, content.columns()[2]).zip(content.values()) {
                 decode::check_timing(seat, place, timing)?;
                 out.push(decode::row(span, place, seat, timing, values));
             }
@@ -80,12 +83,9 @@ impl Unpacker {
         self.visit(
             bytes,
             |_| true,
-            |span, seat, series, coder| {
-                let hasher = Hasher::new(seat.feeder, span);
-                let each = series
-                    .readings(coder)
-                    .map(|(place, timing, values)| hasher.of(place, seat.index, timing, values));
-                sum = each.fold(sum, u64::wrapping_add);
+            |span, seat, unpacked| {
+                sum =
+                    sum.wrapping_add(fingerprint_of(unpacked, (Hasher::new(seat.feeder, span), seat.index)));
                 Ok(())
             },
         )?;
@@ -96,7 +96,7 @@ impl Unpacker {
         &mut self,
         bytes: &[u8],
         chosen: impl Fn(SeatId) -> bool,
-        mut visit: impl FnMut(Span, Seat, &Series, &Coder) -> Result<(), Damage>,
+        mut visit: impl FnMut(Span, Seat, &mut Self) -> Result<(), Damage>,
     ) -> Result<FeederId, Damage> {
         let Head { feeder, span, totals, rest: mut input } = Head::read(bytes)?;
         let (mut planes, mut place, mut mhz) = (Vec::new(), 0u16, 0u16);
@@ -125,9 +125,9 @@ impl Unpacker {
                 }
             }
             for index in plane::seats_of(word as usize, seats) {
-                read_series(&mut self.coder, &mut input, &mut self.series)?;
+                perform(ReadSeries(self, &mut input))?;
                 if chosen(index) {
-                    visit(span, Seat { feeder, index }, &self.series, &self.coder)?;
+                    visit(span, Seat { feeder, index }, self)?;
                 }
             }
         }
@@ -136,6 +136,18 @@ impl Unpacker {
 }
 
 #[multiversion(targets = "simd")]
-fn read_series(coder: &mut Coder, input: &mut Input, series: &mut Series) -> Result<(), Damage> {
-    coder.read(input, series)
+fn fingerprint_of(unpacked: &mut Unpacker, of: (Hasher, SeatId)) -> u64 {
+    unpacked.coder.fingerprint(of, &unpacked.series, &unpacked.content)
+}
+
+struct ReadSeries<'a, 'b>(&'a mut Unpacker, &'a mut Input<'b>);
+
+impl Work for ReadSeries<'_, '_> {
+    type Outcome = Result<(), Damage>;
+
+    #[inline(always)]
+    fn with(self, lanes: impl Lanes) -> Self::Outcome {
+        let Unpacker { coder, series, content } = self.0;
+        coder.read(lanes, self.1, series, content)
+    }
 }
