@@ -30,7 +30,7 @@ fn commits(seed: u64) -> Vec<Vec<Row>> {
         let mut habit = || dice.below(usual_in) == 0;
         let [is_fast, has_gaps, is_late, is_coarse, is_stuck, is_restless, drifts, is_idle] =
             std::array::from_fn(|_| habit());
-        let interval = if is_fast && seed % 2 == 0 { Interval::Ms50 } else { all_at };
+        let interval = if is_fast && seed.is_multiple_of(2) { Interval::Ms50 } else { all_at };
         let (noise, mut level, mut state) = (1 << dice.below(widest), dice.below(1 << widest), seat as u8);
         for window in 0..windows {
             for slot in 0..8 / interval.eighths() {
@@ -46,7 +46,7 @@ fn commits(seed: u64) -> Vec<Vec<Row>> {
                     state: State(state),
                     is_carried: is_odd,
                 };
-                let offset_ms = if is_odd { slot * interval.ms() as u8 } else { scheduled };
+                let offset_ms = if is_odd { slot * interval.ms() } else { scheduled };
                 let row =
                     Row { window: SPAN.windows().start.plus(window), seat, offset_ms, interval, values };
                 rows.extend((!has_gaps || dice.below(5) > 0).then_some(row));
