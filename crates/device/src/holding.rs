@@ -13,14 +13,18 @@ const NEVER_MS: u64 = 1 << 62;
 #[repr(C)]
 pub(crate) struct Holding<B> {
     oldest_ms: u64,
-    /// Every reading from this place on is [`Status::Unacked`].
-    unmarked_from: usize,
+    /// The sample time of the first reading after the newest settled one.
+    awaited_ms: u64,
+    /// The place after the newest reading that has any verdict, or 0.
+    unmarked_from: u32,
+    /// See [`Self::lost`].
+    lost: Option<u8>,
     all: B,
 }
 
 impl<B: Backlog> Holding<B> {
     pub fn new(empty: B) -> Self {
-        Self { oldest_ms: NEVER_MS, unmarked_from: 0, all: empty }
+        Self { oldest_ms: NEVER_MS, awaited_ms: NEVER_MS, unmarked_from: 0, lost: None, all: empty }
     }
 
     #[inline(always)]
@@ -51,20 +55,35 @@ impl<B: Backlog> Holding<B> {
     /// The sample time of the oldest reading, or one that never comes.
     #[inline(always)]
     pub fn oldest_ms(&self) -> u64 {
-        debug_assert_eq!(self.oldest_ms, self.look_at_oldest());
+        debug_assert_eq!(self.oldest_ms, self.look_at(0));
         self.oldest_ms
     }
 
     /// The place of the newest reading before `end` that has any verdict.
     #[inline(always)]
     pub fn newest_marked(&self, end: usize) -> Option<usize> {
-        (0..end.min(self.unmarked_from)).rfind(|&index| !self.at(index).is(Status::Unacked))
+        (0..end.min(self.unmarked_from as usize)).rfind(|&index| !self.at(index).is(Status::Unacked))
     }
 
-    /// The place from which on no reading is settled.
+    /// The sample time from which on no reading is settled, or one that never comes.
     #[inline(always)]
-    pub fn unsettled_from(&self) -> usize {
-        (0..self.unmarked_from).rfind(|&index| self.at(index).is_settled()).map_or(0, |index| index + 1)
+    pub fn awaited_ms(&self) -> u64 {
+        let settled = || (0..self.count()).rfind(|&index| self.at(index).is_settled());
+        debug_assert_eq!(self.awaited_ms, self.look_at(settled().map_or(0, |index| index + 1)));
+        self.awaited_ms
+    }
+
+    /// What was [noted](Self::note_lost), unless that may have changed since.
+    #[inline(always)]
+    pub fn lost(&self) -> Option<usize> {
+        self.lost.map(usize::from)
+    }
+
+    /// So many unsettled readings were sent no later than the newest one with a verdict, or at least so many. Time alone doesn't change
+    /// that, and nor does a new reading.
+    #[inline(always)]
+    pub fn note_lost(&mut self, count: usize) {
+        self.lost = count.try_into().ok();
     }
 
     /// How many readings in these places pass the test, up to `most`.
@@ -82,9 +101,9 @@ impl<B: Backlog> Holding<B> {
         count
     }
 
-    /// If not, none has a verdict.
+    /// Whether any has a verdict.
     #[inline(always)]
-    pub fn may_have_marks(&self) -> bool {
+    pub fn has_marks(&self) -> bool {
         self.unmarked_from > 0
     }
 
@@ -128,9 +147,8 @@ impl<B: Backlog> Holding<B> {
 
     #[inline(always)]
     pub fn push_newest(&mut self, held: Held) {
-        if self.is_empty() {
-            self.oldest_ms = held.time_ms();
-        }
+        self.oldest_ms = self.oldest_ms.min(held.time_ms());
+        self.awaited_ms = self.awaited_ms.min(held.time_ms());
         self.all.push_newest(held);
     }
 
@@ -138,28 +156,44 @@ impl<B: Backlog> Holding<B> {
     pub fn drop_oldest(&mut self, count: usize) {
         self.all.drop_several(count);
         (self.oldest_ms, self.unmarked_from) =
-            (self.look_at_oldest(), self.unmarked_from.saturating_sub(count));
+            (self.look_at(0), self.unmarked_from.saturating_sub(count as u32));
+        self.awaited_ms = self.awaited_ms.max(self.oldest_ms);
+        self.lost = self.lost.filter(|&lost| lost == 0);
     }
 
+    /// Gives an unsettled reading a verdict, or takes that back.
     #[inline(always)]
     pub fn mark(&mut self, index: usize, status: Status) {
-        self.all.at_mut(index).mark(status);
-        self.unmarked_from = self.unmarked_from.max(index + 1);
+        let held = self.all.at_mut(index);
+        held.mark(status);
+        if held.is_settled() && held.time_ms() >= self.awaited_ms {
+            self.awaited_ms = self.look_at(index + 1);
+        }
+        // A verdict on an older reading shows no other to be lost.
+        self.lost = self.lost.filter(|&lost| lost == 0 && index + 1 < self.unmarked_from as usize);
+        self.unmarked_from = match status {
+            Status::Unacked => self.newest_marked(usize::MAX).map_or(0, |index| index as u32 + 1),
+            _ => self.unmarked_from.max(index as u32 + 1),
+        };
     }
 
     #[inline(always)]
     pub fn set_sent(&mut self, index: usize, now: DeviceTime) {
         self.all.at_mut(index).set_sent(now);
+        self.lost = None;
     }
 
+    /// Only while none has a verdict.
     pub fn set_time_ms(&mut self, index: usize, time_ms: u64) {
         self.all.at_mut(index).set_time_ms(time_ms);
-        self.oldest_ms = self.look_at_oldest();
+        self.oldest_ms = self.look_at(0);
+        self.awaited_ms = self.oldest_ms;
     }
 
+    /// The sample time in a place, which may be the one after the last.
     #[inline(always)]
-    fn look_at_oldest(&self) -> u64 {
-        if self.count() == 0 { NEVER_MS } else { self.at(0).time_ms() }
+    fn look_at(&self, index: usize) -> u64 {
+        if index == self.count() { NEVER_MS } else { self.at(index).time_ms() }
     }
 }
 

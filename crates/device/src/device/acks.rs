@@ -179,7 +179,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     fn oldest_named(&self, ack: &Ack) -> Option<usize> {
         let (start_ms, count) = (ack.first.start_ms(), ack.slots.count_ones() as usize);
-        let is_usual = ack.verdict == Verdict::Saved && !self.backlog.may_have_marks();
+        let is_usual = ack.verdict == Verdict::Saved && !self.backlog.has_marks();
         (is_usual && (1..=self.backlog.count()).contains(&count)).then_some(())?;
         let (mut slots, mut fingerprint) = (0u64, 0u32);
         self.backlog.walk(

@@ -86,17 +86,19 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// gateway knows the present.
     #[inline(always)]
     pub(super) fn is_unheard(&self, time_ms: u64, for_ms: u64) -> bool {
-        self.backlog.oldest_ms() + for_ms <= time_ms
-            && (!self.batcher.is_on && !self.backlog.may_have_marks() || self.has_overdue(time_ms, for_ms))
+        self.backlog.awaited_ms() + for_ms <= time_ms
+            && (!self.batcher.is_on || self.has_overdue_batch(time_ms, for_ms))
     }
 
     #[inline(never)]
-    fn has_overdue(&self, time_ms: u64, for_ms: u64) -> bool {
+    fn has_overdue_batch(&self, time_ms: u64, for_ms: u64) -> bool {
         let is_due = |held: &Held| self.is_overdue(held, time_ms, for_ms);
-        let unsettled =
-            (self.backlog.unsettled_from()..self.backlog.count()).map(|index| self.backlog.at(index));
-        (!self.batcher.is_on || is_due(self.backlog.at(0)))
-            && unsettled.take_while(|held| held.time_ms() + for_ms <= time_ms).any(is_due)
+        let awaited = self.backlog.first_from(self.backlog.awaited_ms())..self.backlog.count();
+        is_due(self.backlog.at(0))
+            && awaited
+                .map(|index| self.backlog.at(index))
+                .take_while(|held| held.time_ms() + for_ms <= time_ms)
+                .any(is_due)
     }
 
     /// Whether a lack of acks may make it greet by then, or try the way past its concentrator.

@@ -38,11 +38,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let samples = self.schedule.is_unused(slot)
             && slot.time_ms < self.backlog.at(newest).time_ms() + u64::from(RESEND_MS);
         let silence_ms = now.ms_since(self.last_ack);
-        let turn = Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index) + u64::from(self.seat.feeder);
         let (end, sent_ms) = if !samples {
             (count, RESEND_MS)
         } else if silence_ms >= ACK_SILENCE_MS {
-            if silence_ms >= PROBE_MS && turn.is_multiple_of(WINDOWS_BETWEEN_PROBES) {
+            if silence_ms >= PROBE_MS && self.turn(slot).is_multiple_of(WINDOWS_BETWEEN_PROBES) {
                 self.resend(0..1, |_| true, 1, now, host);
             }
             return;
@@ -52,34 +51,66 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let is_lost = |held: &Held| !held.is_settled() && held.ms_since_sent(now) >= sent_ms;
-        let burst = self.backlog.count_up_to(BURST, 0..end, is_lost);
-        if burst > 0 {
-            let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
-            let due = |burst: usize| {
-                let by = |turn| turn * (u64::from(credit.0) << slot.interval as u8) / (256 * burst as u64);
-                burst * (by(turn + 1) - by(turn)) as usize
-            };
-            // One duplicate settles 10 s, so it is not worth saving up for.
-            let most = due(burst).max(due(1).min(self.missed_acks.into())) + usize::from(!samples);
-            if most > 0 {
-                self.missed_acks = false;
-                let start = self.next_to_resend(end, is_lost, now);
-                let left = self.resend(start..end, is_lost, most, now, host);
-                self.resend(0..start, is_lost, left, now, host);
-            }
+        // Then the count holds until an ack or a retry, and later windows need no walk.
+        let is_lasting = samples && count == self.backlog.count();
+        let known = self.backlog.lost().filter(|_| is_lasting);
+        let burst = known.unwrap_or_else(|| self.backlog.count_up_to(BURST, 0..end, is_lost));
+        let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
+        let most = if burst == 0 { 0 } else { self.allowance(burst, credit, slot) + usize::from(!samples) };
+        let mut still_lost = Some(burst);
+        if most > 0 {
+            self.missed_acks = false;
+            let start = self.next_to_resend(end, is_lost, now);
+            let left = self.resend(start..end, is_lost, most, now, host);
+            let left = self.resend(0..start, is_lost, left, now, host);
+            still_lost = (sent_ms > 0 && (left > 0 || burst < BURST && most >= burst)).then_some(0);
         }
+        still_lost.filter(|_| is_lasting).into_iter().for_each(|count| self.backlog.note_lost(count));
+    }
+
+    /// How many lost readings its credit lets it send in this window, if `burst` of them would go together.
+    #[inline]
+    fn allowance(&self, burst: usize, credit: Credit, slot: &Slot) -> usize {
+        let turn = self.turn(slot);
+        let due = |burst: usize| {
+            let by = |turn| turn * (u64::from(credit.0) << slot.interval as u8) / (256 * burst as u64);
+            burst * (by(turn + 1) - by(turn)) as usize
+        };
+        // One duplicate settles 10 s, so it is not worth saving up for.
+        due(burst).max(due(1).min(self.missed_acks.into()))
+    }
+
+    #[inline]
+    fn turn(&self, slot: &Slot) -> u64 {
+        Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index) + u64::from(self.seat.feeder)
+    }
+
+    /// What [`Holding::lost`](crate::holding::Holding::lost) must be, by a walk.
+    fn count_lost(&self, now: DeviceTime) -> usize {
+        self.backlog.newest_marked(usize::MAX).map_or(0, |answered| {
+            let sent_ms = self.backlog.at(answered).ms_since_sent(now);
+            self.backlog.count_up_to(BURST, 0..answered, |held| {
+                !held.is_settled() && held.ms_since_sent(now) >= sent_ms
+            })
+        })
     }
 
     /// Whether it goes on sampling, and waits for acks or for credit. A whole fleet may do so for long, so it must cost little.
     #[inline(always)]
     pub(super) fn surely_resends_nothing(&self, now: DeviceTime, slot: &Slot) -> bool {
+        debug_assert!(self.backlog.lost().is_none_or(|lost| lost == self.count_lost(now)));
         let count = self.backlog.count();
+        let must_wait = |lost| lost == 0 || self.allowance(lost, self.credit, slot) == 0;
         let is_recent = |newest: &Held| slot.time_ms.wrapping_sub(newest.time_ms()) < u64::from(RESEND_MS);
         self.schedule.is_unused(slot)
             && count > 0
             && is_recent(self.backlog.at(count - 1))
             && match now.ms_since(self.last_ack) {
-                ..ACK_SILENCE_MS => self.credit == Credit(0) || self.backlog.newest_marked(count).is_none(),
+                ..ACK_SILENCE_MS => {
+                    self.credit == Credit(0)
+                        || !self.backlog.has_marks()
+                        || self.backlog.lost().is_some_and(must_wait)
+                }
                 silence_ms => silence_ms < PROBE_MS,
             }
     }
