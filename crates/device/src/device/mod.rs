@@ -50,11 +50,18 @@ pub struct Provision {
 }
 
 /// What a device needs only now and then: whom it talks to, and how far its greetings have come.
+///
+/// What joins, retries and headroom reports need comes first.
+#[repr(C)]
 pub struct Contacts {
     owner: SocketAddr,
     fallback: SocketAddr,
     /// When it last learnt of another owner.
     moved: DeviceTime,
+    /// Keeps the nonces of joins, votes, batches and headroom reports apart.
+    counter: u32,
+    claim: Claim,
+    reporter: headroom::Reporter,
     route_version: u64,
     /// What that was before it last leapt, and how often relays have yet to be told.
     former_version: u64,
@@ -65,12 +72,8 @@ pub struct Contacts {
     next_routine: DeviceTime,
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
-    claim: Claim,
     standing: Standing,
     id: DeviceId,
-    /// Keeps the nonces of joins, votes, batches and headroom reports apart.
-    counter: u32,
-    reporter: headroom::Reporter,
     trials: bypass::Trials,
     /// The last reading that it has sent since it began to batch.
     last_batched: Option<batches::Gist>,

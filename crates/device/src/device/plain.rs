@@ -100,6 +100,19 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         Some(PlainWake { device: self, slot, lacks_acks, due: now, hold_until, quiet_until })
     }
 
+    /// Its contacts, and how many of their first bytes these chores are likely to need. A host of many devices may prefetch those.
+    #[inline(always)]
+    pub fn contacts_for(&self, &Chores { now, slot }: &Chores) -> (&Contacts, usize) {
+        let window = Window::of_ms(slot.time_ms);
+        let may_greet = now >= self.greet_at
+            || self.must_seek(now, slot.time_ms)
+                && (self.has_tidings || unhurried_turn(self.seat, window) == window);
+        (
+            self.contacts(),
+            if may_greet { size_of::<Contacts>() } else { core::mem::offset_of!(Contacts, route_version) },
+        )
+    }
+
     /// Whether its acks come in time and in order.
     #[inline(always)]
     fn is_answered(&self, now: DeviceTime, slot: &Slot) -> bool {

@@ -8,6 +8,7 @@ use std::hint::cold_path;
 
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::{Sample, Taken};
+use nordlicht_runtime::prefetch_bytes;
 use nordlicht_scenario::Gaussian;
 use nordlicht_wire::Key;
 
@@ -52,11 +53,15 @@ struct Samples {
 }
 
 impl Samples {
+    /// The place for a further sequel. To copy one there, the processor would first wait for all earlier writes.
+    ///
     /// Only a real call tells the compiler that every way here is rare, so that it keeps its registers for the usual one.
     #[cold]
     #[inline(never)]
-    fn add_sequel(&mut self, sequel: Sequel) {
-        self.sequels.push(sequel);
+    fn add_sequel(&mut self) -> &mut Sequel {
+        let place = self.sequels.len();
+        self.sequels.push(Sequel::Wake(Visit::new(0, 0, 0)));
+        &mut self.sequels[place]
     }
 }
 
@@ -75,8 +80,13 @@ pub fn report(mut homes: Homes, world: &mut World, visits: &[Visit], round: &mut
         samples.sequels.extend(visits.iter().copied().map(Sequel::Wake));
     }
     for sequel in &samples.sequels {
-        if let Sequel::Wake(Visit { index, .. }) | Sequel::Finish { index, chores: Some(_), .. } = *sequel {
-            homes.at(index).prefetch_contacts();
+        match *sequel {
+            Sequel::Wake(Visit { index, .. }) => homes.at(index).prefetch_contacts(),
+            Sequel::Finish { index, chores: Some(chores), .. } => {
+                let (contacts, bytes) = homes.at(index).device.contacts_for(&chores);
+                prefetch_bytes(contacts, 0..bytes);
+            }
+            _ => {}
         }
     }
     for sequel in &samples.sequels {
@@ -166,7 +176,7 @@ fn sample_all(
             .sample_plainly(&lines[visit.index as usize], grid, scene, visit, samples)
             .is_none()
         {
-            samples.add_sequel(Sequel::Wake(*visit));
+            *samples.add_sequel() = Sequel::Wake(*visit);
         }
     }
     next.for_each(|&index| homes.fetch_home(lines, index));
@@ -223,7 +233,7 @@ impl Home {
         if !is_checked && !must_move && (pause_us + QUIET_US).cast_signed() < quiet_us {
             samples.naps.push((index, due_us + pause_us));
         } else {
-            samples.add_sequel(Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move });
+            *samples.add_sequel() = Sequel::Finish { index, at_us, due_us, is_checked, chores, must_move };
         }
         Some(())
     }
