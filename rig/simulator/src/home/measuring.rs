@@ -7,21 +7,6 @@ use super::{Home, Household, World};
 
 const POWER_NOISE_W: f32 = 21.0;
 
-/// A sample's random parts, but for that of the frequency.
-#[derive(Clone, Copy)]
-pub struct Noises {
-    /// A standard normal draw.
-    wander: f32,
-    power_w: f32,
-}
-
-impl Noises {
-    #[inline(always)]
-    pub fn drawn(gaussian: &Gaussian, random: u64) -> Self {
-        Self { wander: gaussian.draw(random), power_w: POWER_NOISE_W * gaussian.draw(random >> 24) }
-    }
-}
-
 pub struct Measured {
     pub power_w: i32,
     pub state: State,
@@ -44,12 +29,12 @@ impl Household {
         &mut self,
         (due_us, interval): (u64, Interval),
         extra_w: f32,
-        noises: Noises,
+        (gaussian, random): (&Gaussian, u64),
         battery_wh: f32,
     ) -> Measured {
-        let power_w = self.appliance.power_w(due_us, noises.wander) + extra_w;
+        let power_w = self.appliance.power_w(due_us, gaussian.draw(random)) + extra_w;
         Measured {
-            power_w: whole(power_w + noises.power_w),
+            power_w: whole(power_w + POWER_NOISE_W * gaussian.draw(random >> 24)),
             state: State::new(self.appliance.class, false, self.battery.fifteenths()),
             true_power_w: whole(power_w),
             must_move: self.battery.take_in(self.appliance.charging_w(), interval.ms(), battery_wh),

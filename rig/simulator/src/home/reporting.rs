@@ -1,32 +1,23 @@
 //! Takes the samples of devices that follow a command and report through their concentrators, which is most of the work.
 //!
-//! It takes the steps of [`sampling`](super::sampling) that such a device needs, in short loops: all read their meters, all sample, all send, all nap, and all
+//! It takes the steps of [`sampling`](super::sampling) that such a device needs, in short loops: all sample, all send, all nap, and all
 //! are recorded. Each is a function of its own that makes no call, so its values stay in registers. Whatever else a home may
 //! need is left until the loops have ended.
 
 use std::hint::cold_path;
-use std::ops::Range;
 
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::{Sample, Taken};
-use nordlicht_runtime::{prefetch_at, prefetch_bytes, preload};
+use nordlicht_runtime::prefetch_bytes;
 use nordlicht_scenario::Gaussian;
 use nordlicht_wire::Key;
 
-use super::measuring::Noises;
 use super::round::{Few, Homes, ROUND, Round, Visit};
 use super::sampling::{MAX_CATCH_UP_US, Times};
 use super::waking::QUIET_US;
 use super::{Home, World};
 use crate::grid::{Shown, Stretch, TrueGrid};
 use crate::network::{Line, Way, fault};
-
-/// The bytes of the next round's homes that each loop fetches. A core has only so many lines on their way at a time, so one loop
-/// that fetched them all would wait for memory while the others left it idle.
-const WHILE_METERING: Range<usize> = 0..64;
-const WHILE_SAMPLING: Range<usize> = 64..256;
-const WHILE_CROSSING: Range<usize> = 256..384;
-const WHILE_BUNDLING: Range<usize> = 384..size_of::<Home>();
 
 /// What is left of a visit. The homes take their turns in the order of their visits, as with the general wake alone, since
 /// that decides whose hello a concentrator holds back.
@@ -47,12 +38,6 @@ struct Scene<'a> {
     overload_w: &'a [f32],
     battery_wh: f32,
     until_us: u64,
-}
-
-/// What a sample needs that no device's state bears on.
-struct Metered {
-    mhz: u16,
-    noises: Noises,
 }
 
 /// A round's samples.
@@ -146,20 +131,8 @@ fn report_plainly(
     );
     let (battery_wh, until_us) = (factory.battery_wh, *sample_until_us);
     let scene = Scene { way: inlet.way, stretch, gaussian, overload_w, battery_wh, until_us };
-    let mut meters = Few::new();
-    read_meters(homes.borrow(), grid, &scene, visits, round.next, &mut meters);
-    sample_all(homes.borrow(), inlet.lines(), &scene, (visits, &meters), round.next, samples);
-    let (mut crossing, mut bundling) = (round.next.iter(), round.next.iter());
-    inlet.send(
-        &mut samples.taken,
-        &samples.keys,
-        (
-            || homes.fetch_next(&mut crossing, WHILE_CROSSING),
-            || homes.fetch_next(&mut bundling, WHILE_BUNDLING),
-        ),
-    );
-    homes.fetch_rest(crossing, WHILE_CROSSING);
-    homes.fetch_rest(bundling, WHILE_BUNDLING);
+    sample_all(homes.borrow(), inlet.lines(), grid, &scene, visits, round.next, samples);
+    inlet.send(&mut samples.taken, &samples.keys);
     let all_nap = inlet.nap(&samples.naps);
     inlet.fetch_letters(round.next);
     status.live.unacked += samples.taken.len() as u64 - samples.unreachable;
@@ -182,56 +155,31 @@ fn report_plainly(
     Some(())
 }
 
-/// What each home's meter shows when its next sample is due. Each takes a long chain of steps, which overlap only in a short loop.
-#[inline(never)]
-fn read_meters(
-    mut homes: Homes,
-    grid: &mut TrueGrid,
-    scene: &Scene,
-    visits: &[Visit],
-    next: &[u32],
-    meters: &mut Few<Metered>,
-) {
-    let mut next = next.iter();
-    for &Visit { index, at_us, .. } in visits {
-        homes.fetch_next(&mut next, WHILE_METERING);
-        let Home { household, device } = homes.at(index);
-        preload(device.backlog());
-        // Any other sample takes the general wake, which reads the meter itself.
-        let due_us = household
-            .clock
-            .true_us(device.next_wake())
-            .filter(|&due_us| at_us.wrapping_sub(due_us) < MAX_CATCH_UP_US);
-        let meter = (household.meter_kind, household.meter_draws);
-        let Shown { mhz, random, .. } =
-            grid.measure(&scene.stretch, due_us.unwrap_or(at_us), meter, scene.gaussian);
-        meters.push(Metered { mhz, noises: Noises::drawn(scene.gaussian, random) });
-    }
-    homes.fetch_rest(next, WHILE_METERING);
-}
-
+/// Fetches the `next` homes meanwhile.
 #[inline(never)]
 fn sample_all(
     mut homes: Homes,
     lines: &[Line],
+    grid: &mut TrueGrid,
     scene: &Scene,
-    (visits, meters): (&[Visit], &[Metered]),
+    visits: &[Visit],
     next: &[u32],
     samples: &mut Samples,
 ) {
     let mut next = next.iter();
-    for (visit, metered) in visits.iter().zip(meters) {
-        next.as_slice().first().inspect(|&&index| prefetch_at(lines, index as usize));
-        homes.fetch_next(&mut next, WHILE_SAMPLING);
+    for visit in visits {
+        if let Some(&index) = next.next() {
+            homes.fetch_home(lines, index);
+        }
         if homes
             .at(visit.index)
-            .sample_plainly(&lines[visit.index as usize], metered, scene, visit, samples)
+            .sample_plainly(&lines[visit.index as usize], grid, scene, visit, samples)
             .is_none()
         {
             *samples.add_sequel() = Sequel::Wake(*visit);
         }
     }
-    homes.fetch_rest(next, WHILE_SAMPLING);
+    next.for_each(|&index| homes.fetch_home(lines, index));
 }
 
 impl Home {
@@ -240,7 +188,7 @@ impl Home {
     fn sample_plainly(
         &mut self,
         line: &Line,
-        &Metered { mhz, noises }: &Metered,
+        grid: &mut TrueGrid,
         scene: &Scene,
         &Visit { index, at_us, .. }: &Visit,
         samples: &mut Samples,
@@ -263,7 +211,14 @@ impl Home {
         (is_due && due_us < scene.until_us).then_some(())?;
         let quiet_us = wake.quiet_until.0.cast_signed() - wake.due.0.cast_signed();
 
-        let measured = household.measure_power((due_us, line.interval), extra_w, noises, scene.battery_wh);
+        let meter = (household.meter_kind, household.meter_draws);
+        let Shown { mhz, random, .. } = grid.measure(&scene.stretch, due_us, meter, scene.gaussian);
+        let measured = household.measure_power(
+            (due_us, line.interval),
+            extra_w,
+            (scene.gaussian, random),
+            scene.battery_wh,
+        );
         let Reported { reading, is_checked, chores, pause_us } =
             wake.sample(measured.power_w, mhz, measured.state);
         let (true_power_w, must_move) = (measured.true_power_w, measured.must_move);

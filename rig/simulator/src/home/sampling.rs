@@ -6,7 +6,6 @@ use nordlicht_device::{Chores, DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, Reading, Values};
 
-use super::measuring::Noises;
 use super::round::{Round, Visit};
 use super::{Home, Household, WINDOW_US, World, misbehave};
 use crate::grid::Shown;
@@ -168,7 +167,7 @@ impl Host for Sampling<'_> {
         let measured = household.measure_power(
             (*due_us, line.interval),
             extra_w,
-            Noises::drawn(world.gaussian, random),
+            (world.gaussian, random),
             world.factory.battery_wh,
         );
         (self.true_power_w, self.must_move) = (measured.true_power_w, measured.must_move);
