@@ -5,10 +5,11 @@
 //! need is left until the loops have ended.
 
 use std::hint::cold_path;
+use std::ops::Range;
 
 use nordlicht_device::{Chores, Reported};
 use nordlicht_record::{Sample, Taken};
-use nordlicht_runtime::prefetch_bytes;
+use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 use nordlicht_scenario::Gaussian;
 use nordlicht_wire::Key;
 
@@ -18,6 +19,12 @@ use super::waking::QUIET_US;
 use super::{Home, World};
 use crate::grid::{Shown, Stretch, TrueGrid};
 use crate::network::{Line, Way, fault};
+
+/// The bytes of the next round's homes that each loop fetches. A core has only so many lines on their way at a time, so one loop
+/// that fetched them all would wait for memory while the others left it idle.
+const WHILE_SAMPLING: Range<usize> = 0..256;
+const WHILE_CROSSING: Range<usize> = 256..384;
+const WHILE_BUNDLING: Range<usize> = 384..size_of::<Home>();
 
 /// What is left of a visit. The homes take their turns in the order of their visits, as with the general wake alone, since
 /// that decides whose hello a concentrator holds back.
@@ -132,7 +139,17 @@ fn report_plainly(
     let (battery_wh, until_us) = (factory.battery_wh, *sample_until_us);
     let scene = Scene { way: inlet.way, stretch, gaussian, overload_w, battery_wh, until_us };
     sample_all(homes.borrow(), inlet.lines(), grid, &scene, visits, round.next, samples);
-    inlet.send(&mut samples.taken, &samples.keys);
+    let (mut crossing, mut bundling) = (round.next.iter(), round.next.iter());
+    inlet.send(
+        &mut samples.taken,
+        &samples.keys,
+        (
+            || homes.fetch_next(&mut crossing, WHILE_CROSSING),
+            || homes.fetch_next(&mut bundling, WHILE_BUNDLING),
+        ),
+    );
+    homes.fetch_rest(crossing, WHILE_CROSSING);
+    homes.fetch_rest(bundling, WHILE_BUNDLING);
     let all_nap = inlet.nap(&samples.naps);
     inlet.fetch_letters(round.next);
     status.live.unacked += samples.taken.len() as u64 - samples.unreachable;
@@ -155,7 +172,6 @@ fn report_plainly(
     Some(())
 }
 
-/// Fetches the `next` homes meanwhile.
 #[inline(never)]
 fn sample_all(
     mut homes: Homes,
@@ -168,9 +184,8 @@ fn sample_all(
 ) {
     let mut next = next.iter();
     for visit in visits {
-        if let Some(&index) = next.next() {
-            homes.fetch_home(lines, index);
-        }
+        next.as_slice().first().inspect(|&&index| prefetch_at(lines, index as usize));
+        homes.fetch_next(&mut next, WHILE_SAMPLING);
         if homes
             .at(visit.index)
             .sample_plainly(&lines[visit.index as usize], grid, scene, visit, samples)
@@ -179,7 +194,7 @@ fn sample_all(
             *samples.add_sequel() = Sequel::Wake(*visit);
         }
     }
-    next.for_each(|&index| homes.fetch_home(lines, index));
+    homes.fetch_rest(next, WHILE_SAMPLING);
 }
 
 impl Home {

@@ -3,6 +3,9 @@
 //! Each stage is a short loop that does one thing for all of them, so the processor overlaps their work, and what they
 //! share is looked up once. Every wake goes this way, if need be in a round of one.
 
+use std::ops::Range;
+use std::slice::Iter;
+
 use arrayvec::ArrayVec;
 use nordlicht_record::Recorder;
 use nordlicht_runtime::{prefetch_at, prefetch_bytes};
@@ -45,15 +48,24 @@ impl<'a> Homes<'a> {
     /// Starts to load all that a round touches of a home, which is far out of the cache by its next visit.
     #[inline(always)]
     pub fn fetch(&mut self, lines: &[Line], recorder: &Option<Recorder>, index: u32) {
-        self.fetch_home(lines, index);
+        prefetch_bytes(self.at(index), 0..size_of::<Home>());
+        prefetch_at(lines, index as usize);
         recorder.iter().for_each(|recorder| Self::fetch_record(recorder, index));
     }
 
-    /// [`Self::fetch`] has these two parts.
+    /// Starts to load some bytes of the `next` home, if there is one.
     #[inline(always)]
-    pub fn fetch_home(&mut self, lines: &[Line], index: u32) {
-        prefetch_bytes(self.at(index), 0..size_of::<Home>());
-        prefetch_at(lines, index as usize);
+    pub fn fetch_next(&self, next: &mut Iter<u32>, bytes: Range<usize>) {
+        if let Some(home) =
+            next.next().and_then(|index| self.all.get(index.wrapping_sub(self.first) as usize))
+        {
+            prefetch_bytes(home, bytes);
+        }
+    }
+
+    #[inline(always)]
+    pub fn fetch_rest(&self, mut rest: Iter<u32>, bytes: Range<usize>) {
+        (0..rest.len()).for_each(|_| self.fetch_next(&mut rest, bytes.clone()));
     }
 
     #[inline(always)]

@@ -87,19 +87,25 @@ impl Inlet<'_> {
         homes.iter().for_each(|&home| self.letters.prefetch(&self.lines[home as usize].mailbox));
     }
 
-    /// Sends readings that their devices hold from now on, and notes in each sample when it will have crossed.
+    /// Sends readings that their devices hold from now on, and notes in each sample when it will have crossed. Its two loops
+    /// each do one of `meanwhile` for a reading.
     #[inline(always)]
-    pub fn send(&mut self, taken: &mut [Taken], keys: &[Key; ROUND]) {
+    pub fn send(
+        &mut self,
+        taken: &mut [Taken],
+        keys: &[Key; ROUND],
+        meanwhile: (impl FnMut(), impl FnMut()),
+    ) {
         let (mut ticks, mut others) = ([NEVER; ROUND], Others::new());
-        cross_all(self.lines, self.trips, taken, &mut ticks, &mut others);
-        push_all(self.lane, self.directory, taken, keys, &ticks);
+        cross_all(self.lines, self.trips, taken, &mut ticks, &mut others, meanwhile.0);
+        push_all(self.lane, self.directory, taken, keys, &ticks, meanwhile.1);
         for (place, tick, is_repeat) in others {
             let Taken { device, reading, .. } = &taken[place];
             if is_repeat {
                 let way = Frame::through(*device, &self.lines[*device as usize], self.way.gateway);
                 self.repeats.push(tick, Repeat::new(tick, &way, Sent::Reading(reading, &keys[place])));
             } else {
-                push_all(self.lane, self.directory, &taken[place..=place], &keys[place..], &[tick]);
+                push_all(self.lane, self.directory, &taken[place..=place], &keys[place..], &[tick], || {});
             }
         }
     }
@@ -138,8 +144,10 @@ fn cross_all(
     taken: &mut [Taken],
     ticks: &mut [Tick; ROUND],
     others: &mut Others,
+    mut meanwhile: impl FnMut(),
 ) {
     for (place, (Taken { device, reading, sample }, first)) in taken.iter_mut().zip(ticks).enumerate() {
+        meanwhile();
         let (line, mut arrives) = (&mut lines[*device as usize], NEVER);
         line.held = line.held.wrapping_add(1);
         sample.arrives_us = trips.cross(
@@ -162,7 +170,14 @@ fn cross_all(
 }
 
 #[inline(never)]
-fn push_all(lane: &mut Lane, directory: &mut Directory, taken: &[Taken], keys: &[Key], ticks: &[Tick]) {
+fn push_all(
+    lane: &mut Lane,
+    directory: &mut Directory,
+    taken: &[Taken],
+    keys: &[Key],
+    ticks: &[Tick],
+    mut meanwhile: impl FnMut(),
+) {
     let first_home = directory.homes.start;
     let arriving = || taken.iter().zip(keys).zip(ticks).filter(|(_, tick)| **tick != NEVER);
     if !taken.iter().all(|it| directory.is_original(it.reading.head.seat)) {
@@ -172,6 +187,7 @@ fn push_all(lane: &mut Lane, directory: &mut Directory, taken: &[Taken], keys: &
     lane.push_readings(
         taken.len(),
         arriving()
+            .inspect(|_| meanwhile())
             .map(|((taken, key), &tick)| (tick, (taken.device - first_home) as u16, &taken.reading, key)),
     );
 }
