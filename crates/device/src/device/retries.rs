@@ -57,13 +57,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let burst = known.unwrap_or_else(|| self.backlog.count_up_to(BURST, 0..end, is_lost));
         let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
         let most = if burst == 0 { 0 } else { self.allowance(burst, credit, slot) + usize::from(!samples) };
+        // Without that, the search for more would walk the rest of the backlog.
+        let most = if burst < BURST { most.min(burst) } else { most };
         let mut still_lost = Some(burst);
         if most > 0 {
             self.missed_acks = false;
             let start = self.next_to_resend(end, is_lost, now);
             let left = self.resend(start..end, is_lost, most, now, host);
             let left = self.resend(0..start, is_lost, left, now, host);
-            still_lost = (sent_ms > 0 && (left > 0 || burst < BURST && most >= burst)).then_some(0);
+            still_lost = (sent_ms > 0 && (left > 0 || burst < BURST && most == burst)).then_some(0);
         }
         still_lost.filter(|_| is_lasting).into_iter().for_each(|count| self.backlog.note_lost(count));
     }
