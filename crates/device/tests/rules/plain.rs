@@ -101,3 +101,48 @@ fn a_device_without_acks_is_quiet_between_its_greetings() {
     assert!(windows.iter().any(|&(_, hellos)| hellos > 0));
     assert!(windows.iter().filter(|(is_quiet, _)| *is_quiet).count() >= 33, "{windows:?}");
 }
+
+/// Plays a window for each step, with a gateway that saves most new readings, some for a while, and few old ones.
+fn play_overloaded(steps: &[(u8, u8)], plain_wakes: Option<usize>) -> Bench {
+    let mut bench = Bench::served(SEAT, 40);
+    bench.plain_wakes = plain_wakes;
+    let (mut credit, mut acks_from) = (Credit::whole(1), 0);
+    for (window, &(change, bits)) in (0..).zip(steps) {
+        match change {
+            0 => acks_from = window + u32::from(bits % 30),
+            1 | 2 => credit = Credit([0, 100, 256, 512, 4096][usize::from(bits % 5)]),
+            3 => bench.device.set_interval(Interval::from_bits(bits / 64 * (bits & 1))),
+            _ => {}
+        }
+        bench.obeys_next();
+        let unacked = Vec::from_iter(bench.device.unacked().rev().filter(|_| window >= acks_from));
+        for (age, reading) in (0..).zip(unacked) {
+            let is_new = window % 4 == 0 && (1..5).contains(&age) && (bits % 8 > 0 || age != 2);
+            if is_new || change > 80 && age % 40 == bits % 40 && age < 200 {
+                let verdict = if change == 99 { Verdict::Moved } else { Verdict::Saved };
+                bench.receive(&Ack::of(&reading.head, reading.print(), verdict, credit).seal(&TELEMETRY, 0));
+            }
+            if age == 200 {
+                break;
+            }
+        }
+        bench.run_ms(200);
+    }
+    bench
+}
+
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(48))]
+    /// In this build the device also holds all that it keeps at hand against a walk of its backlog.
+    #[test]
+    fn a_long_backlog_is_resent_alike_in_plain_and_general_wakes(steps in vec((0..100u8, 0..=u8::MAX), 250)) {
+        let [general, plain] = [None, Some(0)].map(|plain_wakes| play_overloaded(&steps, plain_wakes).wires);
+        assert!(general.sent == plain.sent && general.events == plain.events);
+    }
+}
+
+#[test]
+fn a_device_that_saves_its_credit_up_wakes_plainly_between_acks() {
+    let bench = play_overloaded(&Vec::from_iter([(0, 29)].into_iter().chain([(50, 1); 200])), Some(0));
+    assert!(bench.device.backlog().len() > 200 && bench.plain_wakes > Some(100), "{:?}", bench.plain_wakes);
+}
