@@ -24,6 +24,7 @@ pub struct Fleet {
     /// The share of frames held [`Fleet::REORDER_US`] longer.
     pub reorder: f64,
     /// The network clears the mark of lower effort that concentrators put on repeated readings.
+    #[serde(default)]
     pub clears_marks: bool,
     /// What each battery holds when it is full.
     pub battery_wh: f64,
