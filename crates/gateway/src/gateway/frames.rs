@@ -77,6 +77,7 @@ impl Gateway {
     fn is_for_a_intake(&mut self, time: ClusterTime, run: &Run<'_>, replies: &mut impl Replies) -> bool {
         match run.frames {
             Frames::Single(frames) if self.sends_devices_away(run.feeder) => {
+                self.feeders.taking(run.feeder).inspect(|owned| owned.intake.preload_keys(frames));
                 for frame in frames {
                     self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
                 }

@@ -244,6 +244,13 @@ impl Intake {
         self.seat_states.len()
     }
 
+    /// Each [`Self::key`] would otherwise wait for memory as long as deriving it takes.
+    #[inline(never)]
+    pub fn preload_keys(&self, frames: &[[u8; Reading::LEN]]) {
+        let seats = frames.iter().map(|frame| Reading::head_of(frame).seat.index as usize);
+        seats.filter_map(|seat| self.seat_states.get(seat)).for_each(nordlicht_runtime::preload);
+    }
+
     pub fn key(&self, seat: SeatId) -> Option<Key> {
         self.seat_states.get(seat as usize).map(|it| it.key)
     }
