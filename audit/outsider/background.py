@@ -56,6 +56,7 @@ class Background:
             "mix": [0.25, 0.2, 0.2, 0.35],
             "battery_wh": 9000.0,
             "batches": False,
+            "clears_marks": False,
         }
         fleet |= {"meters": [[1.0, meter]], "ids": "consecutive", "duplicate": 0.0, "reorder": 0.0}
         zero, duration_s, entries = self.frequency()
