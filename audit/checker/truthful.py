@@ -68,10 +68,11 @@ def true_coverage(case: Case) -> Iterator[str]:
 
 def marked_partial(case: Case) -> Iterator[str]:
     """It goes by the time that readings cover. One that is left out of a counted device is of half a window at most."""
+    has_fast_meters = any(fault.do == "rate" for fault in case.record.faults)
     for p, facts in case.aggregates:
         uncounted = max(0, facts.most.readings - p.readings)
         of_counted = 4 * max(0, uncounted - (facts.devices - p.devices))
-        if not facts.exact and facts.most.readings > p.devices:
+        if has_fast_meters and not facts.exact and facts.most.readings > p.devices:
             of_counted = 7 * p.devices
         # Each counted reading covers an eighth at least.
         at_most = min(facts.uncovered + of_counted, max(0, 8 * p.devices - p.readings))

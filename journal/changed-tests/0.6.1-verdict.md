@@ -115,5 +115,5 @@ A search of the added lines and the commit messages found no path or name from t
 
 ## What was done about it
 
-All rows marked "Kinder" were made strict as the remedies say, and pass. Two gating cases keep their longer waits, and have timed twins with the old ones. No reader has checked those edits.
+All rows marked "Kinder" were made strict as the remedies say, and pass. Two gating cases keep their longer waits, and have timed twins with the old ones. [Another reader](0.6.1-last-verdict.md) has checked those edits.
 The four cases that rest on real time are now timed, and `roll-restarts-both-controllers` polls. The three spans of 8 s, the weak new tests and the weaker promises are unchanged.

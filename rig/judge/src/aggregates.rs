@@ -107,12 +107,13 @@ impl<'a> Aggregates<'a> {
     /// In a void drill the machine may have stalled any server, which is a cause for marks.
     pub fn check(&self, health: &Health, is_void: bool, findings: &mut Findings) {
         let mut last = FxHashMap::default();
+        let has_fast_meters = self.record.run.faults.iter().any(|fault| fault.action == "rate");
         for row in &self.record.published {
             let (scope, truth) = (Scope::of(row), self.truth(Scope::of(row), row.window));
             let enrolled = self.enrolled.get(&scope).copied().unwrap_or(0);
             let faults = [
                 (Kind::WrongTotals, wrong_totals(row, &truth)),
-                (Kind::WrongCoverage, wrong_coverage(row, &truth, enrolled)),
+                (Kind::WrongCoverage, wrong_coverage(row, &truth, enrolled, has_fast_meters)),
                 (Kind::DoubleCounted, (row.readings > truth.sampled).then(|| counts(row, &truth))),
             ];
             for (kind, fault) in faults.into_iter().filter_map(|(kind, fault)| Some((kind, fault?))) {
@@ -388,7 +389,7 @@ fn wrong_totals(row: &Published, truth: &Truth) -> Option<String> {
     }
 }
 
-fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64) -> Option<String> {
+fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64, has_fast_meters: bool) -> Option<String> {
     let (readings, devices) = (row.readings.max(0).unsigned_abs(), row.devices);
     let exact = if enrolled == 0 { 0.0 } else { devices as f64 / enrolled as f64 };
     // Each reading that it leaves out can take at most one device with it, and a device has 8 slots.
@@ -406,7 +407,7 @@ fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64) -> Option<Strin
         // A reading that it leaves out of a device that it counts is of half a window at most.
         let of_counted = match truth.devices {
             Some(stored) => 4 * left_out.saturating_sub(stored - devices),
-            None => 7 * devices * u64::from(truth.sampled.unsigned_abs() > devices),
+            None => 7 * devices * u64::from(has_fast_meters && truth.sampled.unsigned_abs() > devices),
         };
         // Each counted reading covers an eighth at least.
         let at_most = (truth.uncovered + of_counted).min(8 * devices - readings);

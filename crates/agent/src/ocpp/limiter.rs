@@ -339,3 +339,23 @@ impl Step {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_car_has_exactly_twenty_seconds_to_come_within_its_limit() {
+        for (amps, offers) in [(11.5, true), (11.6, false)] {
+            let profile = Profile { from_s: 0, until_s: 30, amps: 10.0, phases: None };
+            let held = Some((profile, DeviceTime(0).plus_ms(30_000)));
+            let mut limiter = Limiter { trial: Trial::Passed, held, ..Limiter::default() };
+            let offered = [1000, 20_999, 21_000].map(|ms| {
+                let measured = Measured { power_w: 690.0 * amps, current_a: Some(amps), may_be_sum: false };
+                limiter.on_measured(DeviceTime(0).plus_ms(ms), measured, false);
+                limiter.bar().is_none()
+            });
+            assert_eq!(offered, [true, true, offers]);
+        }
+    }
+}

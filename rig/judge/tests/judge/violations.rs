@@ -213,6 +213,31 @@ fn coverage_misstated() {
 }
 
 #[test]
+fn an_early_revision_of_deleted_readings_is_not_partial_without_cause() {
+    let early = |partial| {
+        let verdict = judged(Stage::default(), |record| {
+            record.run.retained_from_window = WINDOW + 1;
+            let row = record.published.iter().find(|it| it.feeder == Some(3) && it.window == WINDOW).unwrap();
+            let (readings, devices) = (row.readings - 1, row.devices - 1);
+            let coverage = devices as f64 / row.enrolled as f64;
+            assert!(coverage >= 0.9);
+            let early = Published {
+                at_us: row.at_us - 1,
+                afterwards: false,
+                readings,
+                devices,
+                coverage,
+                partial,
+                ..*row
+            };
+            record.published.push(early);
+        });
+        verdict.report.violations.wrong_coverage
+    };
+    assert_eq!([early(false), early(true)], [0, 1]);
+}
+
+#[test]
 fn a_deposed_controllers_command_applied() {
     // The last command is applied from 7.760 s to 7.769 s.
     assert_unsafe(&judged(Stage::default(), |record| grant(record, 2, 1, 7769)), &[("deposed_applied", 2)]);
