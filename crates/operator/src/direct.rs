@@ -24,8 +24,13 @@ pub fn by_coordinators(dir: &Path, order: &Order, force: bool) -> Result<u64> {
     let (mut rotation, mut cause) = (0, String::new());
     while began.elapsed() < ALL_TRIES_TIMEOUT {
         let coordinator = coordinators[rotation % coordinators.len()];
-        let request =
-            AdminMessage::Request { id, token: token.clone(), request: request.clone(), precondition };
+        let request = AdminMessage::Request {
+            id,
+            token: token.clone(),
+            request: request.clone(),
+            precondition,
+            arrived_by: Default::default(),
+        };
         let is_reply = |message| match message {
             Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
             _ => None,

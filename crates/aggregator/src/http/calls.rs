@@ -11,6 +11,7 @@ use nordlicht_core::message::admin::{
     AdminMessage, Date, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
 use nordlicht_runtime::Handle;
@@ -280,7 +281,8 @@ impl<const ROLE: usize> Caller<ROLE> {
         let given = self.precedence.date(view.time_at(self.api.node.now())).map(Date::packed);
         let precondition = Precondition { seen, until, force: self.force, given, held };
         let (id, token, request) = (call.id, self.bearer.clone(), request.clone());
-        let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
+        let arrived_by = Trailer(self.precedence.arrived.latest);
+        let message = Message::Admin(AdminMessage::Request { id, token, request, precondition, arrived_by });
         match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await? {
             Message::Admin(AdminMessage::Reply { reply, .. }) => Some(reply),
             _ => None,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::{
-    AdminMessage, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Precondition, Refusal, Reply, Request,
+    AdminMessage, Date, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
@@ -22,6 +22,8 @@ use crate::recovery::roster::Progress;
 const MAX_WAITING: usize = 1024;
 /// By then the aggregator has asked again or given up.
 const WAIT: Duration = Duration::from_secs(30);
+/// The bounds on a sound aggregator's time are closer, so they never refuse the next order of a quick client.
+const SAME_MOMENT: Duration = Duration::from_millis(10);
 
 /// What a request is judged against.
 pub struct Context<'a> {
@@ -100,6 +102,27 @@ fn unlogged_refusal(state: &State, order: &Order, who: &str, precondition: &Prec
     state.voids(order, who, precondition).filter(|refusal| !State::remembers(refusal, precondition))
 }
 
+/// An order without its sender's date has arrived between two times, and the log has room for one. Earlier orders must
+/// be held against the first, and later ones against the second.
+///
+/// So this coordinator checks the first, and logs the second. The order's version guards against any order in between.
+fn dated_for_log(
+    state: &State,
+    (order, who): (&Order, &str),
+    precondition: Precondition,
+    arrived_by: ClusterTime,
+) -> Result<Precondition, Refusal> {
+    let latest = arrived_by.minus(SAME_MOMENT);
+    let is_vague = matches!(precondition.date(), Some(Date::Arrival(earliest)) if earliest < latest);
+    if !is_vague || order.halts() || state.voids(order, who, &precondition).is_some() {
+        return Ok(precondition);
+    }
+    let given = Some(Date::Arrival(latest).packed());
+    (precondition.seen <= state.map_version())
+        .then_some(Precondition { given, ..precondition })
+        .ok_or(Refusal::Unavailable)
+}
+
 /// Whether a restore may have undone enrolments, and the operator has not resumed since that was known.
 fn awaits_repeats(state: &State, cluster: &Cluster) -> bool {
     let is_restoring = cluster.map.settings.restored_to.is_some();
@@ -135,7 +158,9 @@ impl Requests {
         context: Option<Context>,
         out: &mut Outbox,
     ) -> Option<Command> {
-        let AdminMessage::Request { id, token, request, precondition } = message else { return None };
+        let AdminMessage::Request { id, token, request, precondition, arrived_by } = message else {
+            return None;
+        };
         if from.role != Role::Aggregator {
             return None;
         }
@@ -144,7 +169,13 @@ impl Requests {
         let state = context.as_ref().map(|context| context.state);
         let step = context.ok_or(Refusal::Unavailable).and_then(|context| {
             let token = self.authorise(id, &token, &request, &context)?;
-            Ok((token.name.clone(), self.judge(now, id, token, request, precondition, context)?))
+            let logged = match request.order() {
+                Some(order) => {
+                    dated_for_log(context.state, (order, &token.name), precondition, arrived_by.0)?
+                }
+                None => precondition,
+            };
+            Ok((token.name.clone(), self.judge(now, id, token, request, logged, context)?))
         });
         let reply = match step {
             Ok((_, Step::Answer(reply))) => Ok(reply),

@@ -44,7 +44,8 @@ fn send_copy(world: &mut World, order: &Order, precondition: Precondition) {
     let token = Token { id: 1, name, role: TokenRole::Admin, expires_ms, errand: None, regions: Vec::new() };
     let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
     let (request, mut out) = (Request::Order(order.clone()), Outbox::default());
-    let message = AdminMessage::Request { id: 1 << 40, token, request, precondition };
+    let message =
+        AdminMessage::Request { id: 1 << 40, token, request, precondition, arrived_by: Default::default() };
     out.send(Role::Coordinator.node(0), Message::Admin(message));
     world.send(Role::Aggregator.node(0), out);
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use nordlicht_core::message::admin::{
-    AdminMessage, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
+    AdminMessage, Date, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::message::lease::{self, Ask, LeaseMessage};
+use nordlicht_core::message::packed::Trailer;
 use nordlicht_core::token::{Token, TokenRole, dated_id};
 use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Role};
 use nordlicht_state::{Beginning, Command, Restore, State};
@@ -157,6 +158,10 @@ fn request(world: &mut World, order: Order) {
 
 /// As an aggregator passes it on.
 pub fn request_with(world: &mut World, order: Order, force: bool) {
+    request_as(world, order, Precondition { force, ..Precondition::default() }, ClusterTime(0));
+}
+
+fn request_as(world: &mut World, order: Order, precondition: Precondition, arrived_by: ClusterTime) {
     let token = Token {
         id: 1,
         name: "Ingrid".into(),
@@ -166,13 +171,42 @@ pub fn request_with(world: &mut World, order: Order, force: bool) {
         regions: Vec::new(),
     };
     let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
-    let (id, precondition) = (world.now << 8, Precondition { force, ..Precondition::default() });
+    let (id, arrived_by) = (world.now << 8, Trailer(arrived_by));
     let (message, mut out) = (
-        AdminMessage::Request { id, token, request: Request::Order(order), precondition },
+        AdminMessage::Request { id, token, request: Request::Order(order), precondition, arrived_by },
         Outbox::default(),
     );
     out.send(Role::Coordinator.node(0), Message::Admin(message));
     world.send(Role::Aggregator.node(0), out);
+}
+
+/// An aggregator knows only that the order arrived within the last 0.4 s.
+#[test]
+fn an_order_with_a_vague_arrival_neither_follows_nor_is_followed_by_one_that_was_given_meanwhile() {
+    for vague_is_first in [true, false] {
+        let mut world = World::start(founding(3, 2, 4, 2));
+        world.run(3000);
+        let mut send = |is_vague: bool| {
+            let at = WALL_US + world.now;
+            let date = match is_vague {
+                true => Date::Arrival(ClusterTime(at - 400_000)),
+                false => Date::Named(ClusterTime(at - 200_000)),
+            };
+            let (seen, given) = (world.state.map_version(), Some(date.packed()));
+            let order = Order::Manual { region: Some(0), activation: 100, for_s: 60 };
+            request_as(
+                &mut world,
+                order,
+                Precondition { seen, given, ..Precondition::default() },
+                ClusterTime(at),
+            );
+            world.run(100);
+            world.replies.pop()
+        };
+        let first = send(vague_is_first);
+        assert!(matches!(first, Some(Ok(Reply::Done { .. }))), "{first:?}");
+        assert_eq!(send(!vague_is_first), Some(Err(Refusal::Outdated)));
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use nordlicht_wire::{DeviceId, Epoch, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::lease::Voters;
+use super::packed::Trailer;
 use super::power::Headroom;
 use crate::products::{Booking, Quarter};
 use crate::settings::Droop;
@@ -22,6 +23,8 @@ pub enum AdminMessage {
         token: String,
         request: Request,
         precondition: Precondition,
+        /// The latest that the request can have reached the aggregator. A [`Date::Arrival`] is the earliest.
+        arrived_by: Trailer<ClusterTime>,
     },
     Reply {
         id: u64,

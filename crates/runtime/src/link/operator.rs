@@ -77,7 +77,13 @@ pub fn show_token(
 pub fn show_token_to(dir: &ClusterDir, coordinator: NodeId, token: &str) -> Option<Result<Reply, Refusal>> {
     let (id, token) = (u64::from_le_bytes(crate::random()), token.to_owned());
     let request = Request::Audit { after: 0, limit: 0 };
-    let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
+    let request = AdminMessage::Request {
+        id,
+        token,
+        request,
+        precondition: Precondition::default(),
+        arrived_by: Default::default(),
+    };
     let is_reply = |message| match message {
         Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
         _ => None,

@@ -63,7 +63,13 @@ impl Stage {
         let token = Token { id: 1, name, role: TokenRole::Admin, expires_ms, errand, regions: Vec::new() };
         let token = token.mint(&SigningKey::from_bytes(&TOKEN_SEED)).expect("a good name");
         let (id, precondition) = (self.rng.random(), Precondition { force, ..Precondition::default() });
-        let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
+        let message = Message::Admin(AdminMessage::Request {
+            id,
+            token,
+            request,
+            precondition,
+            arrived_by: Default::default(),
+        });
         for attempt in 0..TO_ANSWER / (200 * MS) {
             let to = End::Node(Role::Coordinator.node(attempt as u16 % 3));
             self.world.network.send(End::Node(CONSOLE), to, Payload::Message(Box::new(message.clone())));
