@@ -4,6 +4,7 @@
 //! if all parts together have the offered print and extend the backup's roster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::Finding;
@@ -15,8 +16,8 @@ use nordlicht_core::{ClusterTime, NodeId, Role, Roster};
 use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
-use super::restore::WHO;
-use super::{Format, State, enrolment};
+use super::restore::{self, WHO};
+use super::{Cluster, Format, State, enrolment};
 
 /// The node that has offered a roster, and that roster's print.
 type Offer = (NodeId, Print);
@@ -88,6 +89,22 @@ impl State {
     /// Whether the gateways' committed folders are a backup's, and may have been given up since.
     pub fn awaits_folders(&self) -> bool {
         self.recovery().is_some_and(|it| it.last_changes.is_none())
+    }
+
+    /// The undone times of earlier restores that were never resumed, once the operator has accepted the last one. The
+    /// cluster was stopped from the first to the last, so that resume is theirs too.
+    pub fn accepted_with_last_restore(&self) -> &[Range<Window>] {
+        let Some(Cluster { catalogue, map, .. }) = &self.cluster else { return &[] };
+        let Some((last, earlier)) = catalogue.undone().split_last() else { return &[] };
+        let is_told = |undone: &Range<Window>| catalogue.recalled.tells_of(undone);
+        let is_accepted =
+            self.additions.recovered.is_some() && map.settings.restored_to.is_none() && is_told(last);
+        if !is_accepted || self.recovery().is_some() || earlier.iter().all(is_told) {
+            return &[];
+        }
+        let before_last = self.audit.iter().rev().skip_while(|it| !restore::is_stop(it)).skip(1);
+        let while_stopped = before_last.take_while(|it| it.order != Order::EmergencyStop { stop: false });
+        &earlier[earlier.len().saturating_sub(while_stopped.filter(|it| restore::is_stop(it)).count())..]
     }
 
     /// The state is a backup's, which `ends` then and has a roster of that version.

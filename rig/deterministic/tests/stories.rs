@@ -7,7 +7,7 @@ use rayon::iter::Either;
 use rayon::prelude::*;
 
 /// Each of these once found a bug.
-const KEPT: &[u64] = &[55, 59, 86, 204, 220, 468, 709, 785, 1039, 1392, 2290, 2435, 2563];
+const KEPT: &[u64] = &[55, 59, 86, 204, 220, 468, 709, 785, 1039, 1392, 2290, 2435, 2563, 3550];
 const SECOND: u64 = 1_000_000;
 
 fn play_all(stories: impl ParallelIterator<Item = (Story, u64)>) -> Vec<StoryTally> {

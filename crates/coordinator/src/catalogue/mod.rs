@@ -73,7 +73,7 @@ impl Thresholds {
     }
 }
 
-fn lacking_overstays(cluster: &Cluster, miscounts: Vec<Miscount>) -> Option<Change> {
+fn lacking_miscounts(cluster: &Cluster, miscounts: Vec<Miscount>) -> Option<Change> {
     cluster.catalogue.lacking_undone(Undone { times: Vec::new(), miscounts }).map(Change::Undone)
 }
 
@@ -172,7 +172,7 @@ impl History {
             }
             (Role::Gateway, SealedMessage::Overstayed { feeders, windows }) => {
                 let told = Miscount::overstay(feeders.clone(), windows.clone());
-                if lacking_overstays(cluster, vec![told.clone()]).is_some() {
+                if lacking_miscounts(cluster, vec![told.clone()]).is_some() {
                     self.overstays.insert(from.index, told);
                 } else {
                     out.send(from, Message::Sealed(SealedMessage::Overstayed { feeders, windows }));
@@ -258,10 +258,10 @@ impl History {
                 &self.log_ends,
                 self.thresholds.limits.archive_after.is_some(),
             );
-            changes.extend(lacking_overstays(
-                cluster,
-                std::mem::take(&mut self.overstays).into_values().collect(),
-            ));
+            let accepted = state.accepted_with_last_restore().iter();
+            let accepted = accepted.map(|it| Miscount { windows: it.clone(), ..Miscount::default() });
+            let overstays = std::mem::take(&mut self.overstays).into_values();
+            changes.extend(lacking_miscounts(cluster, accepted.chain(overstays).collect()));
             sealing::adopt_unlisted(catalogue, &states, &mut changes);
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
             if self.sealing.is_hurried(at, catalogue) {

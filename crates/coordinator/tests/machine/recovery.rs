@@ -53,7 +53,13 @@ fn reply_to(world: &mut World, order: Order, force: bool) -> Result<Reply, Refus
     let (request, mut out) = (Request::Order(order), Outbox::default());
     out.send(
         Role::Coordinator.node(0),
-        Message::Admin(AdminMessage::Request { id, token, request, precondition }),
+        Message::Admin(AdminMessage::Request {
+            id,
+            token,
+            request,
+            precondition,
+            arrived_by: Default::default(),
+        }),
     );
     world.send(Role::Aggregator.node(0), out);
     world.run(3000);
@@ -239,6 +245,29 @@ fn only_logs_that_go_beyond_the_backup_lift_the_marks_before_the_resume() {
         assert_eq!((catalogue(&world).awaits_roster(), is_settled(&world)), (false, has_outlived));
         reply_to(&mut world, RESUME, false).unwrap();
         assert!(is_settled(&world));
+    }
+}
+
+/// The gateways' logs end with the first backup, so only the operator can settle either time.
+#[test]
+fn a_resume_also_settles_the_time_of_a_restore_that_the_backup_had_not_resumed() {
+    for is_recovering in [true, false] {
+        let mut world = world(3, Limits::default());
+        let (ends, first) = (world.now, Backup::of(&mut world));
+        world.run(20_000);
+        world.saved_until = ends;
+        let gateways = [0, 1, 2].map(gateway);
+        first.restore(&mut world, if is_recovering { &gateways } else { &[] });
+        assert_eq!(world.state.recovery().is_some(), is_recovering);
+        let second = Backup::of(&mut world);
+        gateways.into_iter().for_each(|node| world.boot(node));
+        second.restore(&mut world, &[]);
+        let settled = |world: &World| {
+            Vec::from_iter(catalogue(world).undone().iter().map(|it| catalogue(world).recalled.tells_of(it)))
+        };
+        assert_eq!(settled(&world), [false; 2]);
+        reply_to(&mut world, RESUME, false).unwrap();
+        assert_eq!(settled(&world), [true; 2]);
     }
 }
 

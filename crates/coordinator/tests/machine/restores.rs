@@ -21,12 +21,13 @@ use crate::world::{Devices, WALL_US, World, founding, info};
 pub struct Backup {
     state: Arc<State>,
     ends: ClusterTime,
+    last_index: u64,
 }
 
 impl Backup {
     pub fn of(world: &mut World) -> Self {
         let state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
-        let backup = Self { state, ends: ClusterTime(WALL_US + world.now) };
+        let backup = Self { state, ends: ClusterTime(WALL_US + world.now), last_index: world.index };
         world.run(3000);
         backup
     }
@@ -42,7 +43,7 @@ impl Backup {
         (world.state, world.members, world.coordinators) = (self.state.clone(), [].into(), [].into());
         world.run(2000);
         (0..3).map(|index| Role::Coordinator.node(index)).chain(members).for_each(|node| world.boot(node));
-        let found = Restore { ends: self.ends, last_index: 0, coordinators: None };
+        let found = Restore { ends: self.ends, last_index: self.last_index, coordinators: None };
         world.coordinators.values_mut().for_each(|it| it.start.restore = Some(found.clone()));
         world.run(10_000);
         assert!(world.map().settings.emergency_stop);
@@ -261,6 +262,31 @@ fn an_enrolment_at_a_tentative_time_waits_for_the_gateways_and_doubts_what_it_ma
     let miscounts = Vec::from_iter(catalogue(&world).recalled.miscounts(&all_time));
     let [Miscount { windows, feeders, .. }] = miscounts[..] else { panic!() };
     assert!(windows.start == from && windows.end < Window::NEVER && *feeders == BTreeSet::from([7]));
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_tentative_enrolment_stays_stale() {
+    let mut world = world(3, Limits::default());
+    restore_tentatively(&mut world, &[]);
+    enrol(&mut world, &[Row::Enrol { device: 900_000, feeder: 7, region: None }]).unwrap();
+    world.devices = Devices::Running;
+    world.run(2000);
+    let (saved_until, stepped) = (ClusterTime(WALL_US + world.saved_until), ClusterTime(WALL_US + world.now));
+    world.order(Order::EmergencyStop { stop: false }).unwrap();
+    world.run(60_000);
+    let all_time = Window(0)..Window::NEVER;
+    let marks = Vec::from_iter(catalogue(&world).recalled.miscounts(&all_time));
+    let is_of_outage = |it: &Range<Window>| saved_until.window() < it.start && it.end <= stepped.window();
+    assert!(
+        marks.iter().all(|it| is_of_outage(&it.windows) && it.feeders == [7].into()),
+        "it has got worse: {marks:?}"
+    );
+    let windows = marks.iter().map(|it| it.windows.end.0.saturating_sub(it.windows.start.0)).sum::<u64>();
+    assert!(
+        windows == 0,
+        "known issue: {windows} windows of the enrolled feeder stay stale, and none had a reading"
+    );
 }
 
 #[test]

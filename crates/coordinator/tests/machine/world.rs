@@ -117,7 +117,7 @@ pub struct World {
     /// Changes of owner or copy so far.
     pub moves: usize,
     leader: Option<u16>,
-    index: u64,
+    pub index: u64,
     /// What the next coordinator to boot would found.
     pub founding: Arc<Founding>,
     pub marks: [TimeMark; 3],
