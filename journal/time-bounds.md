@@ -25,7 +25,6 @@ so an order that was decided just after another's gets 412. Windows of a gateway
 
 **Left.**
 
-- A relay with a vague time still gives it to devices, whose readings are then misdated by up to 250 ms. Withholding it would leave them without control and without a gateway if both of their relays are so placed. A welcome has no room for bounds.
-- An order without `Given-At` or `If-Match` is dated once, at the earliest, and that date also counts for those after it. At a vague aggregator, an order on the same subject that was decided up to 0.5 s before it, and held up, can still follow it.
-  Resumes, armings, stops and streams are never dated so. The log would need both bounds.
+- A relay with a vague time [learns a better one from its devices](bugs/misled-relay-misdates-readings.md). [Without running devices](bugs/misled-relay-misdates-first-devices.md) it still misdates readings by up to 250 ms.
+- An order without `Given-At` or `If-Match` had only the earliest date, until [its coordinator got both](bugs/misled-aggregator-lets-order-be-overtaken.md).
 - Controllers age gateways' loads, and aggregators rank each other's answers, by their plain times, with margins of 200 ms and more.

@@ -30,9 +30,9 @@ def need(holds: object, otherwise: object) -> None:
         raise NoVerdict(otherwise)
 
 
-def verdict(is_right: object, evidence: str) -> Wrong | None:
+def verdict(is_right: object, evidence: str, size: float = 1) -> Wrong | None:
     print(evidence, flush=True)
-    return None if is_right else Wrong(evidence)
+    return None if is_right else Wrong(evidence, size)
 
 
 @dataclass(frozen=True)

@@ -207,7 +207,7 @@ impl Member {
         }
         if settled && !self.clock.is_vague() {
             self.first_asks = 0;
-        } else if settled && !self.clock.is_falling_back() {
+        } else if settled && self.has_its_tables() && !self.clock.is_falling_back() {
             self.first_asks = self.first_asks.saturating_sub(1);
         }
     }
@@ -239,7 +239,7 @@ impl Member {
         self.clock.sure_time(now)
     }
 
-    /// None also until peers have had their say on a vague first time.
+    /// None also until peers and devices have had their say on a vague first time. Votes can be read only with the tables.
     pub fn time_for_devices(&self, now: Mono) -> Option<ClusterTime> {
         self.sure_time(now).filter(|_| self.first_asks == 0 || !self.clock.is_vague())
     }
@@ -253,11 +253,14 @@ impl Member {
         self.map().is_some_and(|map| map.settings.safeguards.are_logged())
     }
 
-    /// For coordinators that have no sure time.
+    /// For coordinators that have no sure time, and for this node if its first time is vague.
     pub fn pass_on_device_clocks(&mut self, now: Mono, clock_report: ClockReport) {
         self.hears_devices = true;
         match clock_report {
-            ClockReport::Time(time) => self.device_clocks.start(now, time),
+            ClockReport::Time(time) => {
+                self.device_clocks.start(now, time);
+                self.clock.narrow_by_devices(now, time);
+            }
             ClockReport::NoTime => self.waiting = None,
             ClockReport::Rebooted(waiting, witnesses) => self.waiting = Some((waiting, witnesses)),
         }

@@ -18,6 +18,8 @@ const WAIT_FOR_A_SHORT_ROUND_TRIP: Duration = Duration::from_millis(300);
 const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds that are further apart may hide an error that slows the loop.
 const VAGUE_US: i64 = 20_000;
+/// A device's sample takes no longer to reach a relay, on the slowest links that are usual.
+const SLOWEST_DEVICE_US: i64 = 100_000;
 
 const _: () =
     assert!(SOURCE_LIFE.as_millis() > 3 * super::ECHOES.as_millis(), "a source outlasts two lost echoes");
@@ -96,6 +98,17 @@ impl Clock {
         if self.is_vague() && (0..=VAGUE_US).contains(&peer.high.saturating_sub(peer.low)) {
             self.peer = Some(peer);
             self.steer(trip.end, None);
+        }
+    }
+
+    /// Most devices' clocks have shown `time` a moment ago. They stand in for a peer if this clock is clearly apart.
+    pub fn narrow_by_devices(&mut self, now: Mono, time: ClusterTime) {
+        let low = offset(time, now);
+        let is_apart = |own: i64| !(-VAGUE_US..=SLOWEST_DEVICE_US).contains(&own.saturating_sub(low));
+        let has_peer = self.peer.is_some_and(|peer| now.since(peer.at) < SOURCE_LIFE);
+        if self.is_vague() && !has_peer && self.offset.is_some_and(is_apart) {
+            self.peer = Some(Bounds { low, high: low.saturating_add(VAGUE_US), at: now });
+            self.steer(now, None);
         }
     }
 
@@ -293,6 +306,21 @@ mod tests {
         };
         assert_eq!([error_ms(450_000, 0, 0), error_ms(0, 450_000, 0)], [0, 0]);
         assert_eq!([error_ms(50_000, 0, 9_000_000), error_ms(500, 500, 9_000_000)], [50, 0]);
+    }
+
+    #[test]
+    fn devices_correct_a_lopsided_first_time_within_the_coordinators_bounds_and_leave_a_good_one() {
+        let error_ms = |up: u64, down: u64, devices_late_us: u64| {
+            let mut clock = Clock::default();
+            for now in (1_000_000..4_000_000).step_by(100_000) {
+                let trip = Mono(now - up - down)..Mono(now);
+                clock.follow(0, trip, ClusterTime(START + now - down), false, None);
+                clock.narrow_by_devices(Mono(now), ClusterTime(START + now - devices_late_us));
+            }
+            clock.time(Mono(4_000_000)).unwrap().0.abs_diff(START + 4_000_000) / 1000
+        };
+        assert_eq!([error_ms(450_000, 0, 10_000), error_ms(0, 450_000, 10_000)], [11, 10]);
+        assert_eq!([error_ms(15_000, 15_000, 80_000), error_ms(15_000, 15_000, 900_000)], [0, 15]);
     }
 
     #[test]
