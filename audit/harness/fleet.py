@@ -67,6 +67,7 @@ class Fleet:
         self.delay_s: Callable[[int, int], float | None] = lambda device, port: 0
         """How long a device's datagrams take to a port. None loses them."""
         self.on_applied: Callable[[int, int], None] = lambda device, epoch: None
+        self.on_saved: Callable[[int], None] = lambda time_ms: None
         self.muted: set[int] = set()
         """The ports that no device hears."""
         self.deaf: set[int] = set()
@@ -94,6 +95,7 @@ class Fleet:
         def report(event: str, **facts: Any) -> None:
             if event == "acked" and facts["verdict"] == "saved":
                 self.saved[id].append(facts["time"])
+                self.on_saved(facts["time"])
             elif event == "applied":
                 self.on_applied(id, facts["epoch"])
             elif event in ("key_list", "stop"):

@@ -40,10 +40,9 @@ pub async fn ask(
 ) -> BTreeMap<RegionId, Answer> {
     let regions = selection.regions.keys();
     let mut all = BTreeMap::from_iter(regions.map(|it| (*it, begin(api, view, *it, &question))));
-    let (mut wait, began) = (
-        Wait::new(&question, ClusterTime(view.time.0 + api.node.now().since(view.now).as_micros() as u64)),
-        Instant::now(),
-    );
+    let time = || ClusterTime(view.time.0 + api.node.now().since(view.now).as_micros() as u64);
+    let (asked_at, began) = (time(), Instant::now());
+    let mut wait = Wait::new(&question, asked_at);
     let wanted = |region: RegionId, owner: u16| {
         let oldest = if owner == view.me.index { 0 } else { view.time.0.saturating_sub(OLDER_US) };
         let not_before = with_sources(api, view, region, |it| it.not_before(owner)).max(ClusterTime(oldest));
@@ -77,7 +76,13 @@ pub async fn ask(
             all.entry(region).and_modify(|asking| asking.on_part(owner, part));
         }
     }
-    all.into_iter().map(|(region, asking)| (region, close(api, view, region, &question, asking))).collect()
+    let answered_at = time();
+    let answer = |(region, asking)| {
+        let mut answer = close(api, view, region, &question, asking);
+        answer.part.iter_mut().for_each(|part| question.mark_if_outdated(part, asked_at..answered_at));
+        (region, answer)
+    };
+    all.into_iter().map(answer).collect()
 }
 
 fn begin(api: &Api, view: &View, region: RegionId, question: &Question) -> Asking {

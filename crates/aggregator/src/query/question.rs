@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, WindowPage};
+use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, StaleCause, Step, WindowPage};
 use nordlicht_core::{ClusterTime, Mono, lock};
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::query::unknown::Unknown;
 
 /// Over all streams and regions. One that finds no room is told the last 10 s again with each event.
 const MAX_SUBSCRIPTIONS: usize = 65_536;
+/// A view counts or marks what was acked 0.4 s before it, and the present may lag by 1.2 s.
+const OUTDATED_AFTER: Duration = Duration::from_millis(800);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -143,6 +146,22 @@ impl Question {
         // The answer's last window may reach beyond the range.
         let end = range.end.0.div_ceil(step.windows()).saturating_mul(step.windows());
         end > view.open_from.0 && view.acks_counted_to < asked
+    }
+
+    /// Marks the present windows of an answer whose view is old, as after a stall or on a slow link. The question was
+    /// open `during` that time. A request is about its own moment, and a live event about that at which it is sent.
+    pub fn mark_if_outdated(&self, part: &mut Part, during: Range<ClusterTime>) {
+        let (at, last) = match *self {
+            Self::Window(window) => (during.start, window),
+            Self::News { last, .. } => (during.end, last),
+            Self::Windows { .. } | Self::Commands { .. } => return,
+        };
+        if part.time < at.minus(OUTDATED_AFTER) {
+            let live = part.windows.windows.iter_mut().filter(|it| it.window() >= last.minus(LIVE_WINDOWS));
+            for window in live.filter(|it| !it.stale) {
+                (window.stale, window.stale_cause) = (true, Some(StaleCause::CatchingUp));
+            }
+        }
     }
 
     pub fn answer(
