@@ -8,6 +8,6 @@
 
 **Fix:** `/v1/stock` lists the unsure times, and a follower's rows have the same `Caveats` as an export. Exports of readings, energy and one device now also say `late`, which only those of windows did.
 
-**Cost:** A caveat holds for a whole row group, so rows that are delivered together with an unsure one say it too. Rows that were delivered before the cluster noticed the error can't say it.
+**Cost:** A caveat holds for a whole row group, so rows that are delivered together with an unsure one say it too. Rows that were delivered before the cluster noticed the error can't say it, so [`gaps.csv` names their time](follower-hides-late-doubt-of-dates.md).
 
 **Test:** the case `follower-hides-wrong-dates`.

@@ -8,7 +8,7 @@ import time
 
 from harness import Deployment, Fleet, wait_for, within
 from harness.api import now_ms
-from harness.follower import Follower, acked_until, query
+from harness.follower import Follower, acked_until, compare, query
 from harness.network import cut, heal
 from harness.procedures import power_cut
 from harness.readings import pair
@@ -26,13 +26,18 @@ def started(stage: Stage, minute: int) -> tuple[Deployment, Fleet]:
     return cluster, start(cluster, range(10))
 
 
-def move(stage: Stage, cluster: Deployment, fleet: Fleet) -> None:
+def begin_move(stage: Stage, cluster: Deployment, fleet: Fleet) -> None:
+    """The moved devices reach no relay, and no device hears the cut-off gateways."""
     holders, relays = pair(cluster), {cluster.port(it) for it in cluster.named("relay")}
     fleet.delay_s = lambda device, port: None if port in relays and device in MOVED else 0
     if not stage.control:
         cut(cluster, holders, [it for it in cluster.nodes if it not in holders])
     cluster.cli("enrol", "--force", str(cluster.enrolment(f"{device},1,0,move" for device in MOVED)))
     fleet.muted = {cluster.port(it) for it in holders}
+
+
+def move(stage: Stage, cluster: Deployment, fleet: Fleet) -> None:
+    begin_move(stage, cluster, fleet)
     time.sleep(5)
     fleet.delay_s = lambda device, port: 0
     time.sleep(15)
@@ -68,18 +73,48 @@ def forced_move_blocks_hour(stage: Stage) -> Wrong | None:
     return verdict(have_passed and runs[-1].code < 2, evidence)
 
 
+def judge_rows(cluster: Deployment, fleet: Fleet, follower: Follower) -> Wrong | None:
+    """Each acked reading must have one row."""
+    end = acked_until(cluster, fleet)
+    time.sleep(10)
+    within(20, lambda: not compare(follower.table(), fleet.saved, end)[0])
+    lacking = compare(follower.table(), fleet.saved, end)[0]
+    twice = query(f"select max(caveats) from {follower.table()} group by device, time having count(*) > 1")
+    evidence = f"{len(twice)} readings have two rows, and {lacking} have none, with the gaps {follower.gaps()}"
+    return verdict(not twice and not lacking, evidence)
+
+
 @timed_case
 def follower_doubles_forced_move(stage: Stage) -> Wrong | None:
-    """Each reading must have one row."""
+    """The new seats' readings reach the follower first."""
     cluster, fleet = started(stage, 0)
     follower = Follower(cluster, "readings", "--from", 0)
     follower.wait_for_rows()
     move(stage, cluster, fleet)
-    acked_until(cluster, fleet)
-    time.sleep(10)
-    twice = query(f"select max(caveats) from {follower.table()} group by device, time having count(*) > 1")
-    evidence = f"{len(twice)} readings have two rows, with the caveats {set(twice)} and the gaps {follower.gaps()}"
-    return verdict(not twice, evidence)
+    return judge_rows(cluster, fleet, follower)
+
+
+@timed_case
+def restarted_follower_doubles_forced_move(stage: Stage) -> Wrong | None:
+    """The old seats' readings reach the follower first, and it restarts before the devices learn of their move."""
+    cluster, fleet = started(stage, 0)
+    follower = Follower(cluster, "readings", "--from", 0)
+    follower.wait_for_rows()
+    begin_move(stage, cluster, fleet)
+    time.sleep(8)
+    fleet.delay_s = lambda device, port: None if device in MOVED else 0
+    if not stage.control:
+        heal()
+        first_ms = wait_for("the overstay", lambda: cluster.get("/v1/stock")["overstays"])[0]["from"]
+        strays = f"from {follower.table()} where device = 0 and feeder = 0 and epoch_ms(time) > {first_ms + 2000}"
+        wait_for("the old seats' rows", lambda: query(strays))
+    follower.end()
+    follower.start()
+    fleet.delay_s = lambda device, port: 0
+    time.sleep(15)
+    fleet.muted = set()
+    fleet.collect(25)
+    return judge_rows(cluster, fleet, follower)
 
 
 @timed_case

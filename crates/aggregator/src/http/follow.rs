@@ -61,6 +61,7 @@ async fn stock(Viewer { view, .. }: Viewer) -> Result<Json<Stock>, Failure> {
         deleted_until: if has_deleted { catalogue.kept_from.start_ms() } else { 0 },
         restored_until: catalogue.undone().iter().map(|it| it.end.start_ms()).max().unwrap_or(0),
         feeders: view.roster.feeders().len() as u32,
+        roster_version: view.roster.version,
         gateways: view.copies.present().collect(),
         unheard_gateways: gateways
             .filter(|it| is_up(&view.map, *it) && !view.copies.is_present(*it))

@@ -28,6 +28,9 @@ pub struct Stock {
     pub restored_until: u64,
     /// The number of feeders.
     pub feeders: u32,
+    /// It rises with each enrolment.
+    #[serde(default)]
+    pub roster_version: u64,
     /// The gateways that run, and whose disks the coordinators have checked.
     pub gateways: Vec<u16>,
     /// The other gateways that the coordinators take to be running. Another aggregator may hear them.

@@ -61,6 +61,7 @@ impl Cluster {
         ensure!(stock.founded_us == self.founded_us, "another cluster answers at {} now", self.client.url());
         let is_current = |last: &Look| {
             last.roster.feeders().len() >= stock.feeders as usize
+                && last.roster.version >= stock.roster_version
                 && last.stock.restored_until == stock.restored_until
         };
         if let Some(last) = lock(&self.last).clone().filter(is_current) {
@@ -71,6 +72,12 @@ impl Cluster {
         ensure!(!is_behind, Doubt("an aggregator has yet to hear of new feeders".into()));
         let members = self.choice.members(self.scope, &roster).into();
         Ok(lock(&self.last).insert(Look { stock, roster, members }).clone())
+    }
+
+    /// The look at which the roster last changed, or else a new one.
+    pub fn last_look(&self) -> Result<Look> {
+        let last = lock(&self.last).clone();
+        last.map_or_else(|| self.look(), Ok)
     }
 
     /// A follower closes these `spans` for the roster's feeders only, and no window tells of any other.
@@ -89,6 +96,15 @@ impl Cluster {
 impl Look {
     pub fn region_of(&self, feeder: FeederId) -> Option<RegionId> {
         self.roster.roll(feeder).map(|roll| roll.region)
+    }
+
+    /// How many of the feeder's seats have an end.
+    pub fn ended_seats(&self, feeder: FeederId) -> u32 {
+        self.roster.roll(feeder).map_or(0, |roll| roll.ended())
+    }
+
+    pub fn roster_version(&self) -> u64 {
+        self.roster.version
     }
 
     /// The cluster has never had a reading of an earlier span.

@@ -1,4 +1,4 @@
-//! What a follower can't deliver. It says so on standard error, and in a file that outlasts it.
+//! What a follower can't deliver, or has delivered with dates that may be wrong. It says so on standard error, and in a file that outlasts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::OpenOptions;
@@ -21,6 +21,7 @@ pub enum Cause {
     Undone,
     Unchecked,
     Forced,
+    TimeUnsure,
 }
 
 impl Cause {
@@ -30,8 +31,9 @@ impl Cause {
             Self::Lost => ("lost", "the cluster has lost readings of that time, or may have"),
             Self::Undone => ("undone", "a restore has undone that time, or the enrolment of some devices"),
             Self::Unchecked => ("unchecked", "no window is left to count that time's readings against"),
-            Self::Forced => {
-                ("forced", "a forced enrolment has left that time stale, and may have doubled readings")
+            Self::Forced => ("forced", "a forced enrolment has left that time stale"),
+            Self::TimeUnsure => {
+                ("time_unsure", "the cluster has noticed only now that its clocks may be wrong")
             }
         }
     }
@@ -70,11 +72,13 @@ impl Gaps {
         for ((from, to, cause), ids) in rows {
             let goes_on = ended.replace((cause, to)) == Some((cause, from));
             let ([from, to], (word, why)) = ([from, to].map(|it| moment::text(it.start_ms())), cause.words());
+            // A follower learns of each unsure time anew at its start.
+            if cause == Cause::TimeUnsure && has_row(path, &from, word)? {
+                continue;
+            }
             if !goes_on {
-                eprintln!(
-                    "warning: rows from {from} on may be missing: {why}. {} says which",
-                    path.display()
-                );
+                let flaw = if cause == Cause::TimeUnsure { "misdated" } else { "missing" };
+                eprintln!("warning: rows from {from} on may be {flaw}: {why}. {} says which", path.display());
             }
             text +=
                 &format!("{from},{to},{word},{}\n", Vec::from_iter(ids.iter().map(u16::to_string)).join(" "));
@@ -82,4 +86,9 @@ impl Gaps {
         file.write_all(text.as_bytes()).inspect_err(|_| drop(file.set_len(before)))?;
         file.sync_all()
     }
+}
+
+fn has_row(path: &Path, from: &str, cause: &str) -> io::Result<bool> {
+    let text = std::fs::read(path)?;
+    Ok(String::from_utf8_lossy(&text).lines().any(|row| row.starts_with(from) && row.contains(cause)))
 }

@@ -4,6 +4,7 @@
 //! finishes a move that the cursor names, and forgets any other draft. So each row is in one file whenever the process
 //! or the machine stops, and files may be taken away at any time.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -15,12 +16,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nordlicht_api::moment;
+use nordlicht_api::reply::Stock;
 use nordlicht_core::lock;
 use nordlicht_runtime::RealDisk;
 use nordlicht_runtime::files::OWNER_ONLY;
-use nordlicht_wire::Window;
+use nordlicht_wire::{MAX_AHEAD_MS, Window};
 use serde::{Deserialize, Serialize};
 
+use super::choice::Member;
 use super::cursor::{self, Cursor};
 use super::gaps::{self, Cause, Gaps};
 use super::lines::Lines;
@@ -69,6 +72,8 @@ pub struct Outlet {
     cursor: Cursor,
     _lock: RealDisk,
     last_gap: Option<(Cause, Window)>,
+    /// The starts of the unsure times that it has dealt with. None until a new follower has first looked.
+    unsure_from: Option<BTreeSet<u64>>,
     due: Instant,
     is_stopping: Arc<AtomicBool>,
 }
@@ -88,7 +93,9 @@ impl Outlet {
             may_begin()?;
         }
         let lock = RealDisk::open(&cursor_folder)?;
-        let cursor = Cursor::load(&cursor_folder)?.unwrap_or_else(|| new.clone());
+        let saved = Cursor::load(&cursor_folder)?;
+        let unsure_from = saved.is_some().then(BTreeSet::new);
+        let cursor = saved.unwrap_or_else(|| new.clone());
         cursor.require_like(&new, folder)?;
         require_no_later_file(folder, &cursor)?;
         let (due, is_stopping) = (Instant::now(), Arc::default());
@@ -98,6 +105,7 @@ impl Outlet {
             cursor,
             _lock: lock,
             last_gap: None,
+            unsure_from,
             due,
             is_stopping,
         };
@@ -139,6 +147,18 @@ impl Outlet {
         }
         self.due = Instant::now() + self.cursor.destination.period();
         !self.is_stopping.load(Relaxed)
+    }
+
+    /// The cluster may notice wrong clocks only later, and rows that have left can't get the caveat. So `gaps` gets each
+    /// unsure time, as far as it had come when the follower learnt of it.
+    pub fn name_unsure_times(&mut self, stock: &Stock, members: &[Member], gaps: &mut Gaps) {
+        let known =
+            self.unsure_from.get_or_insert_with(|| stock.time_unsure.iter().map(|it| it[0]).collect());
+        for &[from, until] in stock.time_unsure.iter().filter(|[from, _]| known.insert(*from)) {
+            let windows = Window::of_ms(from)
+                ..Window::of_ms(until).min(Window::of_ms(stock.time + MAX_AHEAD_MS).plus(1));
+            members.iter().for_each(|(id, _)| gaps.add(Cause::TimeUnsure, *id, windows.clone()));
+        }
     }
 
     /// Delivers the rows of all `parts` at the cluster's time `now_ms`, and makes the cursor the `next`.

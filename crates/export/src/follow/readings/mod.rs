@@ -15,6 +15,7 @@ mod seats;
 mod sightings;
 mod spool;
 mod tail;
+mod twins;
 
 use std::sync::{Arc, mpsc};
 
@@ -24,6 +25,7 @@ use nordlicht_wire::Window;
 
 use self::devices::Devices;
 use self::spool::{Batch, Part, Spool};
+use self::twins::Twins;
 use super::cluster::Cluster;
 use super::outlet::{Group, Outlet};
 use crate::table::{READINGS, Reading};
@@ -55,16 +57,20 @@ pub fn follow(cluster: Cluster, mut outlet: Outlet) -> Result<()> {
     ];
 
     outlet.stop_on_signals()?;
-    let devices = Devices::new(cluster);
+    let (devices, twins) = (Devices::new(cluster.clone()), Twins::new(cluster.clone()));
     while outlet.next_turn(false) {
         let has_ended = threads.iter().any(|it| it.is_finished());
         failures.try_iter().collect::<Result<()>>()?;
         anyhow::ensure!(!has_ended, "a thread of the follower has ended");
         let (mut next, first) = (outlet.cursor().clone(), outlet.cursor().first_window());
-        let Batch { parts, gaps, stock } = spool.take(&mut next)?;
+        let Batch { parts, mut gaps, stock } = spool.take(&mut next)?;
         devices.forget_if_restored(stock.restored_until);
+        twins.follow(&stock, outlet.cursor().first_open())?;
+        outlet.name_unsure_times(&stock, &cluster.last_look()?.members, &mut gaps);
+        let marks = [outlet.cursor().marks(), next.marks()];
         let rows_of = |part: &Part, group: &mut Group<Reading>| {
-            devices.rows_of((&spool.read(part)?, part.is_late()), first, &stock, group)
+            let strays = devices.rows_of((&spool.read(part)?, part.is_late()), first, &stock, group)?;
+            twins.leave_out((&mut group.rows, &strays), &spool, marks)
         };
         outlet.deliver((READINGS, &parts), rows_of, (next, gaps), stock.time)?;
         spool.trim(outlet.cursor().first_open(), Window::of_ms(stock.time))?;

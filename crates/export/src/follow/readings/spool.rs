@@ -2,7 +2,7 @@
 //!
 //! What it has is delivered, or will be. So it is the cursor: no place in a gateway's log has to outlast a crash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex};
@@ -13,7 +13,7 @@ use nordlicht_core::catalogue::{LogMark, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 use nordlicht_core::message::query::Listed;
-use nordlicht_store::{Block, Reader, Sought, Span, Store, Union};
+use nordlicht_store::{Block, Reader, Row, Sought, Span, Store, Union};
 use nordlicht_wire::{FeederId, Window};
 
 use super::seats::Seats;
@@ -193,6 +193,20 @@ impl Spool {
         let blocks = blocks.context(self.failure.clone())?;
         ensure!(blocks.len() == positions.len(), "{DAMAGED}. {}", self.advice);
         Ok(blocks)
+    }
+
+    /// One feeder's readings of a span, as far as the logs had come at these marks.
+    pub fn rows_before(&self, marks: [LogMark; 3], feeder: FeederId, span: Span) -> Result<BTreeSet<Row>> {
+        let mut rows = Vec::new();
+        for (log, reader) in self.readers.iter().enumerate() {
+            let listing =
+                reader.list(&[feeder], span..span.next(), 0, usize::MAX).context(self.failure.clone())?;
+            let positions =
+                listing.blocks.iter().map(|it| it.position).filter(|it| *it < marks[log].position);
+            let blocks = self.read(&Part { log, positions: positions.collect() })?;
+            blocks.iter().try_for_each(|block| block.rows(&mut rows))?;
+        }
+        Ok(rows.into_iter().collect())
     }
 
     /// Forgets the spans before this one, and takes nothing more of them. The saved cursor must be done with them.

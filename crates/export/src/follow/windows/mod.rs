@@ -76,6 +76,7 @@ pub fn follow(cluster: &Cluster, mut outlet: Outlet) -> Result<()> {
         next.close_before(first_open.unwrap_or_default());
         let (mut parts, mut gaps) = (Vec::new(), Gaps::default());
         cluster.name_undone_feeders(&look, start..next.first_open(), &mut gaps);
+        outlet.name_unsure_times(&look.stock, &look.members, &mut gaps);
         for news in news {
             parts.extend(Some(news.rows).filter(|rows| !rows.is_empty()));
             gaps.join(news.gaps);
