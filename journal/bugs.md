@@ -2,21 +2,20 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (44)
+## Open (47)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
-- [backup-in-recovery-stays-stale](bugs/backup-in-recovery-stays-stale.md): It has not been shown on real processes.
 - [cloud-ends-dispatch](bugs/cloud-ends-dispatch.md): Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun.
-- [current-window-lags-unmarked](bugs/current-window-lags-unmarked.md): behind delayed links, three unmarked current windows lacked readings that had been acked 1.3 to 1.6 s before, where 1.2 s are promised.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [drain-reverts-slow-region](bugs/drain-reverts-slow-region.md): each of 24 regions has one battery with a meter of 2.4 s.
 - [drift-expires-commands](bugs/drift-expires-commands.md): with no fault, sites 16 ms apart, and clocks that drift by the permitted 1,000 ppm each way, 9 of 48 steps took up to 712 ms.
 - [enrolment-in-outage-stops-acks](bugs/enrolment-in-outage-stops-acks.md): the streams between the coordinators and a feeder's second gateway stalled for a second or two.
 - [false-headroom-delays-full-order](bugs/false-headroom-delays-full-order.md): all batteries of a pushed feeder are empty, and claim 3 kW each.
-- [follower-doubles-forced-move](bugs/follower-doubles-forced-move.md): both gateways of a feeder were cut off for 20 s, and 5 devices were moved with `--force`.
 - [heatwave-fails-now-and-then](bugs/heatwave-fails-now-and-then.md): One cause of the unacked readings is fixed.
+- [held-event-lags-beside-differing-copies](bugs/held-event-lags-beside-differing-copies.md): while a feeder's copies differ, its gateway may withhold a window's totals for 1 s before it names that window.
 - [killed-test-plays-on](bugs/killed-test-plays-on.md): after `prequalify` is killed, or its machine is lost, the running test plays to its end.
 - [late-devices-pass-limit](bugs/late-devices-pass-limit.md): with a steady demand, a command took a feeder up to 47% past a limit, for about a second.
+- [late-gateways-readings-count-as-lost](bugs/late-gateways-readings-count-as-lost.md): The manual then listed it as a limit.
 - [late-returns-cut-reserve](bugs/late-returns-cut-reserve.md): all servers restarted, while the relays' last 3 s of datagrams to the controllers arrived once more, 3 s late.
 - [later-seeds-miss-tolerances](bugs/later-seeds-miss-tolerances.md): Those seeds were played only for their first 13 s of an overload, with slightly other constants, and for a dispatch only where over 97.5% go unheard.
 - [live-streams-take-gigabytes](bugs/live-streams-take-gigabytes.md): the 64 allowed streams of 2,400 feeders stall for 8 s.
@@ -26,7 +25,7 @@
 - [marks-follow-unwitnessed-blackout](bugs/marks-follow-unwitnessed-blackout.md): Every server returns from a power cut with its wall clock an hour ahead, 5 s before any device.
 - [marks-outlast-restart-of-both](bugs/marks-outlast-restart-of-both.md): after both gateways of a feeder have restarted together, some answers stay `stale` for longer than the 3 s that the checks allow.
 - [marks-wait-for-refill](bugs/marks-wait-for-refill.md): after a busy gateway's death, its feeders' last windows stay `stale` for longer than the 3 s that the judge allows.
-- [misled-relay-misdates-readings](bugs/misled-relay-misdates-readings.md): a relay restarted behind a delay of 0.45 s in one direction.
+- [misled-relay-misdates-first-devices](bugs/misled-relay-misdates-first-devices.md): a relay starts while no device runs, and what it sends to all other servers takes 0.4 s.
 - [mostly-offline-feeder-stays-overloaded](bugs/mostly-offline-feeder-stays-overloaded.md): It is a cost of allowing for silent devices.
 - [newcomers-dip-full-feeder](bugs/newcomers-dip-full-feeder.md): It is the price of newcomers-overload-beside-lost-link.
 - [newcomers-overshoot-dispatch](bugs/newcomers-overshoot-dispatch.md): a dispatch went over 140% in 33 of 7,000 regions, to at most 164%.
@@ -34,6 +33,8 @@
 - [restarting-relays-revert-devices](bugs/restarting-relays-revert-devices.md): each of two relays crashes every 2.4 s, in turn.
 - [resting-members-slow-steps](bugs/resting-members-slow-steps.md): while most of a large region's members rest, four hard cases take longer to a command than their tests once allowed.
 - [returned-uplink-reverts-devices](bugs/returned-uplink-reverts-devices.md): a feeder's uplink fails for 42 s, while commands still reach it, and returns during a ramp.
+- [risen-schedule-keeps-car-down](bugs/risen-schedule-keeps-car-down.md): a charger's schedule rises from 10 A to 16 A during an order for a tenth.
+- [scattered-liars-gain-by-stall](bugs/scattered-liars-gain-by-stall.md): The manual then listed it as an assumption, although it promises that a quarter of liars moves nothing.
 - [seldom-meters-swing-feeder](bugs/seldom-meters-swing-feeder.md): a region has only eight chargers, which send values every 5 s, all in step.
 - [several-returned-logs-stay-marked](bugs/several-returned-logs-stay-marked.md): The fix of returned-readings-stay-marked leaves it.
 - [site-loss-late](bugs/site-loss-late.md): Behind concentrators it no longer shows.
@@ -44,18 +45,19 @@
 - [slow-start-after-clock-step](bugs/slow-start-after-clock-step.md): It is not new: 0.3.0 showed it in 2 runs of 2.
 - [split-leaves-readings-unacked](bugs/split-leaves-readings-unacked.md): after a site had been cut off from the other servers of 4 million devices, five readings were never acked.
 - [step-beside-outage-is-late](bugs/step-beside-outage-is-late.md): It is the price of stall-leaves-liars-alone, and was listed as an assumption.
+- [stream-without-id-misses-long-absence](bugs/stream-without-id-misses-long-absence.md): The manual then listed it as a limit, where 0.6.0 had promised that a client which reconnects misses nothing.
 - [tenfold-devices-stall-gateway](bugs/tenfold-devices-stall-gateway.md): The gateways no longer stand still, but they don't catch up.
+- [tentative-enrolment-stays-stale](bugs/tentative-enrolment-stays-stale.md): Release 0.6.0 has it too, and the manual then listed it as a limit.
 - [wide-damage-names-false-loss](bugs/wide-damage-names-false-loss.md): a power cut damages several bytes of a block in each of a feeder's logs, and ruins both running indexes.
 - [window-late-between-two-aggregators](bugs/window-late-between-two-aggregators.md): 0.5.0 has it too, in the same windows.
 - [worst-day-collapses](bugs/worst-day-collapses.md): The loads that were found to feed themselves are mended, and busy gateways still drain too slowly.
 
-## Assumptions and limits (14)
+## Assumptions and limits (13)
 
 - [aged-out-reading-counts](bugs/aged-out-reading-counts.md): an owner saves a reading and dies before the ack.
 - [loops-miss-rarely](bugs/loops-miss-rarely.md): What is left is an assumption, and is marked.
 - [lost-reply-refuses-next-order](bugs/lost-reply-refuses-next-order.md): It is now an assumption of the manual, since no rule can be right in both of its worlds.
 - [minority-moves-region](bugs/minority-moves-region.md): The estimator's model showed the further cases.
-- [recovery-skips-last-holder](bugs/recovery-skips-last-holder.md): two gateways of four were down during a revocation.
 - [relief-overloads-beside-offline-inverters](bugs/relief-overloads-beside-offline-inverters.md): What is left is an assumption, and is marked.
 - [rollback-unnoticed](bugs/rollback-unnoticed.md): The cases `rollback-unnoticed` and `rollback-lifts-stop` show what is fixed.
 - [survivors-wait-a-minute](bugs/survivors-wait-a-minute.md): It is what island-collapse-blinds-region has left.
@@ -66,7 +68,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (992)
+## Fixed or closed (999)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -96,6 +98,7 @@
 - [backlog-short-after-two-step-move](bugs/backlog-short-after-two-step-move.md): an owner and its copy lost their links to the other gateways, and their feeder moved in steps to two others.
 - [backlog-unmarked-after-cut](bugs/backlog-unmarked-after-cut.md): It was a lead, seen once: 1.5 s after it was cut off with a gateway, an aggregator gave old windows without `stale` that lacked an acked backlog.
 - [backlog-without-frequency-blocks-upgrade](bugs/backlog-without-frequency-blocks-upgrade.md): while a feeder's copy still ran 0.5.1, a device sent a backlog without frequencies.
+- [backup-in-recovery-stays-stale](bugs/backup-in-recovery-stays-stale.md): It has not been shown on real processes.
 - [backups-roster-misleads-moved-device](bugs/backups-roster-misleads-moved-device.md): a device was moved after a backup.
 - [bad-sectors-keep-gateway-down](bugs/bad-sectors-keep-gateway-down.md): Four segments of a gateway's log have one bad sector each, and the gateway restarts.
 - [bans-full-battery](bugs/bans-full-battery.md): A battery charges at 2500 W by itself, and is ordered to 4000.
@@ -158,6 +161,7 @@
 - [crawling-gateway-keeps-feeders](bugs/crawling-gateway-keeps-feeders.md): It came with the thread that repeats a busy gateway's heartbeats.
 - [crowded-orders-starve](bugs/crowded-orders-starve.md): of 6,000 armings of one region, 32 at a time, over 100 got 503 "no majority of coordinators answered", with every node up.
 - [ctrl-c-leaves-test-running](bugs/ctrl-c-leaves-test-running.md): after `arm all` during `prequalify`, Ctrl-C ended the program without a warning.
+- [current-window-lags-unmarked](bugs/current-window-lags-unmarked.md): behind delayed links, three unmarked current windows lacked readings that had been acked 1.3 to 1.6 s before, where 1.2 s are promised.
 - [cursor-keeps-whole-backlog](bugs/cursor-keeps-whole-backlog.md): A follower caught up while 1,000 devices reported.
 - [cut-backup-called-sound](bugs/cut-backup-called-sound.md): of 88 copies that were cut at the end of a record, 53 lacked orders and were "a sound backup".
 - [cut-control-path-counts-as-survivor](bugs/cut-control-path-counts-as-survivor.md): a firewall parted one relay from the controllers, or the standbys from the relays.
@@ -304,8 +308,10 @@
 - [final-without-new-feeder](bugs/final-without-new-feeder.md): an aggregator got the coordinators' streams but not their datagrams while a feeder was enrolled.
 - [first-few-meters-fire-ffr](bugs/first-few-meters-fire-ffr.md): A region of 60 devices has sold 90 kW of FFR.
 - [fleet-activation-of-some-regions](bugs/fleet-activation-of-some-regions.md): the console's chart of the fleet's activation was the mean of only those regions whose commands it had.
+- [follower-doubles-forced-move](bugs/follower-doubles-forced-move.md): both gateways of a feeder were cut off for 20 s, and 5 devices were moved with `--force`.
 - [follower-forgets-undone-feeder](bugs/follower-forgets-undone-feeder.md): A restore without the gateways' disks undid a new region while a follower was stopped.
 - [follower-gives-up-at-start](bugs/follower-gives-up-at-start.md): A follower that was started during an outage of 45 s exited 2.
+- [follower-hides-late-doubt-of-dates](bugs/follower-hides-late-doubt-of-dates.md): The manual then listed it as a limit.
 - [follower-hides-wrong-dates](bugs/follower-hides-wrong-dates.md): The clocks were set back in a blackout.
 - [follower-names-wrong-device](bugs/follower-names-wrong-device.md): A follower outlived two restores.
 - [follower-skips-damaged-block](bugs/follower-skips-damaged-block.md): A follower read hours whose 200 ms windows retention had deleted, over 8 Mbit/s and 100 ms.
@@ -459,9 +465,11 @@
 - [met-dispatch-called-missed](bugs/met-dispatch-called-missed.md): The same region, but the two batteries have 10 kW each, and follow.
 - [minute-scales-up-megawatts](bugs/minute-scales-up-megawatts.md): devices give 30 kW, and all servers stop in order 4.5 s before a minute ends.
 - [misled-aggregator-lets-old-resume-undo-stop](bugs/misled-aggregator-lets-old-resume-undo-stop.md): an aggregator restarted while what it sent to the other servers took 0.4 s.
+- [misled-aggregator-lets-order-be-overtaken](bugs/misled-aggregator-lets-order-be-overtaken.md): The manual then listed it as a limit.
 - [misled-aggregator-shows-short-windows](bugs/misled-aggregator-shows-short-windows.md): an aggregator restarted while what it got from the other servers took 0.4 s.
 - [misled-coordinator-lets-old-resume-undo-stop](bugs/misled-coordinator-lets-old-resume-undo-stop.md): Cause: a coordinator that starts while the others' messages reach it late is up to 250 ms behind.
 - [misled-gateway-shows-short-windows](bugs/misled-gateway-shows-short-windows.md): a gateway restarted while what it sent to the other servers took 0.4 s.
+- [misled-relay-misdates-readings](bugs/misled-relay-misdates-readings.md): a relay restarted behind a delay of 0.45 s in one direction.
 - [missed-stop-unmarked](bugs/missed-stop-unmarked.md): for 1.9 s after a confirmed stop, an aggregator that was cut off showed the fleet as armed, with `settings_stale: false`.
 - [missed-token-rotations-lock-node](bugs/missed-token-rotations-lock-node.md): The fix of repeated-token-rotation-blocks-stop had left it.
 - [mistyped-row-between-quotes](bugs/mistyped-row-between-quotes.md): an enrolment passed over the row `2,O,south"` in silence, when the row above had left a quotation mark open.
@@ -649,6 +657,7 @@
 - [recount-drops-undone-feeder](bugs/recount-drops-undone-feeder.md): Before, these windows stayed `stale`.
 - [recount-hides-commands](bugs/recount-hides-commands.md): Raising `windows_age_s` hid the command log
 - [recount-stops-at-windows-age](bugs/recount-stops-at-windows-age.md): With `windows_age_s`, lost seconds and minutes were never counted again
+- [recovery-skips-last-holder](bugs/recovery-skips-last-holder.md): two gateways of four were down during a revocation.
 - [refused-enrolment-acts](bugs/refused-enrolment-acts.md): an enrolment was refused because gateways were unheard, and took effect 0.5 s later.
 - [refused-gateway-serves-export](bugs/refused-gateway-serves-export.md): a gateway turns up after a restore with a roster that the cluster lacks, and `status` says that it serves nothing.
 - [refused-reading-counts](bugs/refused-reading-counts.md): an owner saves a reading on its own disk, and dies before the ack.

@@ -1,5 +1,7 @@
 """Bugs that have shown only in drills at full size."""
 
+import csv
+import gzip
 import json
 import re
 import subprocess
@@ -45,11 +47,18 @@ def slow_drain(stage: Stage) -> Wrong | None:
 
 
 def marked_for_long(stage: Stage) -> Wrong | None:
-    """No answer may be stale over 3 s after a busy gateway's death."""
+    """No answer may be stale over 3 s after a busy gateway's death. Its size is the seconds until the last that is."""
     if not (report := on_busy_gateways(stage, "loss"))["safe"]:
         return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
     found = re.search("needlessly stale answers.*", (stage.folder / "loss.log").read_text())
-    return Wrong(found[0]) if found else None
+    if not found:
+        return None
+    record = stage.folder / "loss/record"
+    run = json.loads((record / "run.json").read_text())
+    with gzip.open(record / "published.csv.gz", "rt") as file:
+        last_us = max(int(row["at_us"]) for row in csv.DictReader(file) if row["stale"] == "true")
+    seconds = (last_us - run["faults"][0]["at_us"]) / 1e6
+    return Wrong(f"{found[0]}; the last came {seconds:.1f} s after the death", seconds)
 
 
 def on_narrow_links(name: str) -> Case:

@@ -23,5 +23,5 @@ The 855 such answers [on separate machines](../separate-machines-again.md) began
 
 `audit/roll` failed [the final check](../final-check-of-0.6.md) for 57 such answers, up to 4.6 s after a gateway's restart. Its gateways were 37% busy in calm. Their cause was not kept either.
 
-**Tests:** the case plays that drill. It needs ten idle cores, and runs only by name. In `rig/deterministic/tests/refills.rs`, refills stop at some age. The last seconds must clear within 3 s, and no window with an unpublished backlog may.
+**Tests:** the case plays that drill. It needs ten idle cores, and runs only by name. It fails as `WORSE` if a mark comes over 11 s after the death, a little more than the longest backlog above. In `rig/deterministic/tests/refills.rs`, refills stop at some age. The last seconds must clear within 3 s, and no window with an unpublished backlog may.
 Without the fix the last seconds stayed marked for 6 s, until the test ended. 1,000 seeds of the second demand passed, and so did 400 of the usual sweep. The planted bug `owner-vouches-too-early` fails 13 of 16.

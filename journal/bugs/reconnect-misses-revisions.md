@@ -12,6 +12,6 @@
 | The client says where it was, in `Last-Event-ID` | Exact for any absence, and browsers do it unasked. Alone, it leaves [other programs wrong](new-stream-hides-revisions.md) |
 | **That, and without the header 10 minutes more** | Chosen |
 
-**Cost:** a client that sends no header reads 21 minutes at its start instead of 11. If it was away for over 10 minutes, it must read back to 11 minutes before its last event by itself, as the follower does.
+**Cost:** a client that sends no header reads 21 minutes at its start instead of 11. If it was away [for over 10 minutes](stream-without-id-misses-long-absence.md), it must read back to 11 minutes before its last event by itself, as the follower does.
 
 **Tests:** the case of this name, and `resumed-stream-names-long-absence`.

@@ -10,6 +10,6 @@
 
 **Tried:** waiting for any absent gateway beside a lost disk. That stopped the acks in `removal-hides-loss-after-restore` and `restore-leaves-live-windows-short`, where the roster was whole.
 
-**Left:** if the aggregators' disks are lost too, nothing tells those clusters from this one. The recovery then ends with `ENROLMENTS MAY BE UNDONE`, and the late gateway's readings are a named loss.
+**Left:** if the aggregators' disks are lost too, nothing tells those clusters from this one. The recovery then ends with `ENROLMENTS MAY BE UNDONE`, and [the late gateway's readings are a named loss](late-gateways-readings-count-as-lost.md).
 
 **Tests:** the case of this name, and `a_gateway_is_awaited_while_the_memos_know_of_a_later_roster`.

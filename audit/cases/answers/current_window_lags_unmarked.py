@@ -1,7 +1,7 @@
 """A live event must have every reading that was acked 1.2 s before it was sent, or be marked.
 
-A client reads the stream of an aggregator that doesn't own the region, and whose questions take 0.12 s. That aggregator
-is paused twelve times for 2 s. The devices' readings take 1 s, so they are acked when their windows are current already.
+A client reads the stream of an aggregator that doesn't own the region, and whose answers take 0.12 s. That aggregator
+is paused twelve times for 2 s. The devices' readings take 1 s, so their windows are current before they are acked.
 In the control there is no pause.
 """
 

@@ -14,7 +14,7 @@ def slow_hellos_expire_later_commands(stage: Stage) -> Wrong | None:
     fleet, grid = {"devices": 16_000, "feeders": 8, "regions": 1}, steps(70, 104, 0.73)
     drill = Drill(stage, SITES | {"site_rtt_ms": 20}, duration_s=105, fleet=fleet, grid=grid, fault=faults)
     times = drill.outcome().answers_ms()
-    return verdict(max(times) <= 200, f"the steps were answered after {times} ms")
+    return verdict(max(times) <= 200, f"the steps were answered after {times} ms", sum(ms > 200 for ms in times))
 
 
 @case_by_name(cores=4)
@@ -26,4 +26,5 @@ def drift_expires_commands(stage: Stage) -> Wrong | None:
     faults = [] if stage.control else drifts
     drill = Drill(stage, SITES | {"site_rtt_ms": 16}, duration_s=100, fleet=fleet, grid=grid, fault=faults)
     times = drill.outcome().answers_ms()
-    return verdict(sum(ms > 200 for ms in times) <= 1, f"the steps were answered after {times} ms")
+    late = sum(ms > 200 for ms in times)
+    return verdict(late <= 1, f"the steps were answered after {times} ms", late)

@@ -14,4 +14,4 @@ def restarting_relays_revert_devices(stage: Stage) -> Wrong | None:
     fleet = {"devices": 12_000, "feeders": 8, "regions": 1}
     outcome = Drill(stage, duration_s=70, fleet=fleet, grid=steps(2, 69, 0.93), fault=faults).outcome()
     reverted = outcome.report["needless_reversions"]
-    return verdict(not reverted, f"{reverted} needless reversions")
+    return verdict(not reverted, f"{reverted} needless reversions", reverted)

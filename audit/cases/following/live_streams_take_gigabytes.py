@@ -46,5 +46,7 @@ def live_streams_take_gigabytes(stage: Stage) -> Wrong | None:
     read(links, 12)
     most = megabytes(cluster, "aggregator:0", "VmHWM")
     return verdict(
-        most - before <= 512, f"the aggregator grew from {before} to {most} MiB; {len(links)} streams are left"
+        most - before <= 512,
+        f"the aggregator grew from {before} to {most} MiB; {len(links)} streams are left",
+        most - before,
     )

@@ -24,7 +24,7 @@ def holds_steady(stage: Stage, boxes: list[Charger]) -> Wrong | None:
     evidence = (
         f"30 to 90 s after the limit, the feeder is at {min(shares.values):.0%} to {max(shares.values):.0%} of it"
     )
-    return verdict(outside_s < 3, f"{evidence}, and outside 80 to 100% for {outside_s:.0f} s")
+    return verdict(outside_s < 3, f"{evidence}, and outside 80 to 100% for {outside_s:.0f} s", max(shares.values))
 
 
 @timed_case

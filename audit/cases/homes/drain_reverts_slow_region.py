@@ -80,4 +80,4 @@ def drain_reverts_slow_region(stage: Stage) -> Wrong | None:
         gap_ms = max(later - at for at, later in itertools.pairwise(times))
         need(gap_ms < 2900, f"device {id} has no saved measurement for {gap_ms} ms")
     hit = sum(map(bool, releases))
-    return verdict(not hit, f"{hit} of {REGIONS} batteries were released, though all their measurements are saved")
+    return verdict(not hit, f"{hit} of {REGIONS} batteries were released, though all their measurements are saved", hit)

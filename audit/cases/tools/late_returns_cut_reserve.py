@@ -49,4 +49,5 @@ def late_returns_cut_reserve(stage: Stage) -> Wrong | None:
         min(reserve_w, given_w) > 0.95 * WHOLE_W,
         f"10 s after {len(packets)} late datagrams, the reserve is {reserve_w / 1e3:.0f} of 120 kW, "
         f"and full activation gives {given_w / 1e3:.0f} kW",
+        1 - min(reserve_w, given_w) / WHOLE_W,
     )

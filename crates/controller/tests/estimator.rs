@@ -517,6 +517,16 @@ fn a_quarter_of_the_meters_waits_for_the_rest_whether_those_have_stalled_or_gone
 }
 
 #[test]
+fn what_scattered_liars_gain_by_a_stall_of_all_honest_meters_ends_with_it() {
+    for (seed, devices) in (0..).zip([500, 5000, 30_000]) {
+        let (who, is_frozen) = (Who::ScatteredUnstalled, seed % 2 == 0);
+        let bad = Some(Bad { share: 0.25, who, deviation_mhz: -400, is_frozen, from_ms: 1000 });
+        let world = World { bad, stall: (980, 250), ..World::new(seed, devices) };
+        assert!(world.commands(1800, |_| 0.0)[1330..].iter().all(|it| *it == 0), "{world:?}");
+    }
+}
+
+#[test]
 fn the_meters_that_are_left_answer_a_step_however_and_whenever_the_others_went_off() {
     let outages = [(0.3, 60), (0.6, 75), (0.7, 215), (0.8, 1100), (0.95, 1100)];
     let regions = [(2500, 5), (10_000, 200), (25_000, 25)].into_iter().cycle();

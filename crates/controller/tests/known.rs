@@ -48,6 +48,26 @@ fn known_step_beside_outage_is_late() {
     assert!(late.is_empty(), "known issue: these shares, off as feeders or not, took these ms: {late:?}");
 }
 
+/// The first part of `a_quarter_of_the_meters_waits_for_the_rest…`, with liars on every feeder.
+#[test]
+#[ignore = "known issue"]
+fn known_scattered_liars_gain_by_stall() {
+    let is_moved = |&(devices, seed): &(u32, u64)| {
+        let (who, is_frozen) = (Who::ScatteredUnstalled, seed % 2 == 0);
+        let bad = Some(Bad { share: 0.25, who, deviation_mhz: -400, is_frozen, from_ms: 1000 });
+        let world = World { bad, stall: (920 + 20 * (seed % 4), 250), ..World::new(seed, devices) };
+        world.commands(1600, |_| 0.0).iter().any(|activation| *activation != 0)
+    };
+    let runs = [500, 5000, 30_000].into_iter().flat_map(|devices| (0..8).map(move |seed| (devices, seed)));
+    let moved = Vec::from_iter(runs.filter(is_moved));
+    assert!(moved.len() <= 12, "it has got worse: {moved:?}");
+    assert!(
+        moved.is_empty(),
+        "known issue: a quarter of liars activate {} of 24 regions: {moved:?}",
+        moved.len()
+    );
+}
+
 /// The four tests of `estimator.rs` that allow resting members more time, without that.
 #[test]
 #[ignore = "known issue"]

@@ -29,6 +29,8 @@ const STANDBY_MS: u64 = 60;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Who {
     Scattered,
+    /// The same, and [`World::stall`] spares them.
+    ScatteredUnstalled,
     /// Whole feeders, on links without delay: their votes are the freshest of all.
     FastFeeders,
     /// Whole feeders, all on fibre.
@@ -347,7 +349,10 @@ impl World {
             None => read(&truth),
         };
         let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
-        let is_spared = device.is_bad && self.bad.is_some_and(|bad| bad.who == Who::OneUnstalledFeeder);
+        let is_spared = device.is_bad
+            && self
+                .bad
+                .is_some_and(|bad| matches!(bad.who, Who::OneUnstalledFeeder | Who::ScatteredUnstalled));
         let sent = if stall.contains(&at) && !is_spared { stall.end } else { at };
         let sent = sent + ((at - self.clogs_ms as f64) * 0.7).clamp(0.0, 200.0);
         let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
@@ -389,7 +394,14 @@ impl World {
             self.bad.map_or((None, 0), |bad| (Some(bad.who), (bad.share * f64::from(self.devices)) as u32));
         // The first devices are bad as whole feeders, and the other bad ones are drawn from the rest.
         let in_feeders = match who {
-            Some(Who::Scattered | Who::Redrawn | Who::Crowding | Who::Early | Who::EarlyAndShy) => 0,
+            Some(
+                Who::Scattered
+                | Who::ScatteredUnstalled
+                | Who::Redrawn
+                | Who::Crowding
+                | Who::Early
+                | Who::EarlyAndShy,
+            ) => 0,
             Some(Who::Mixed) => bad * 4 / 5,
             _ => bad,
         };

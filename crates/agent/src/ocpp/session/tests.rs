@@ -192,14 +192,31 @@ fn a_limit_stays_while_the_owners_falls_above_it_and_never_rises_over_that() {
     }
 }
 
+/// Five seconds before its schedule rises from 10 A to 16 A, under an order for a tenth.
+fn before_a_rise(config: &Config) -> Bench<'_> {
+    let rising = vec![(0, (10.0, 3)), (START_MS + 60_000, (16.0, 3))];
+    let profiles = vec![Profile::standing(1, DEFAULT, 0, rising)];
+    let mut bench = Bench::new(config, Charger { profiles, ..charger() });
+    bench.activation = 100;
+    bench.run(55);
+    bench
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_risen_schedule_keeps_car_down() {
+    let config = config();
+    let mut bench = before_a_rise(&config);
+    bench.run(45);
+    let amps = bench.charger.amps;
+    assert!((9.6..=15.0).contains(&amps), "it has got worse: {amps} A");
+    assert!(amps == 15.0, "known issue: 40 s after its schedule rose, a car gets {amps} A where 15 are due");
+}
+
 #[test]
 fn a_limit_stays_while_the_schedule_rises() {
     let config = config();
-    let rising = vec![(0, (10.0, 3)), (START_MS + 60_000, (16.0, 3))];
-    let profiles = vec![Profile::standing(1, DEFAULT, 0, rising)];
-    let mut bench = Bench::new(&config, Charger { profiles, ..charger() });
-    bench.activation = 100;
-    bench.run(55);
+    let mut bench = before_a_rise(&config);
     for _ in 0..45 {
         assert_eq!(bench.charger.amps, 9.6);
         bench.run(1);
