@@ -68,7 +68,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (999)
+## Fixed or closed (1000)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -314,6 +314,7 @@
 - [follower-hides-late-doubt-of-dates](bugs/follower-hides-late-doubt-of-dates.md): The manual then listed it as a limit.
 - [follower-hides-wrong-dates](bugs/follower-hides-wrong-dates.md): The clocks were set back in a blackout.
 - [follower-names-wrong-device](bugs/follower-names-wrong-device.md): A follower outlived two restores.
+- [follower-refuses-the-present](bugs/follower-refuses-the-present.md): a follower was started with the `Cluster-Time` of a reply as its `--from`.
 - [follower-skips-damaged-block](bugs/follower-skips-damaged-block.md): A follower read hours whose 200 ms windows retention had deleted, over 8 Mbit/s and 100 ms.
 - [follower-stalls-behind-proxy](bugs/follower-stalls-behind-proxy.md): Behind nginx with its default limits, a follower of 2,400 feeders got 414, delivered nothing and kept waiting.
 - [follower-stays-with-blind-aggregator](bugs/follower-stays-with-blind-aggregator.md): One aggregator was cut from the gateways, and the other was well.

@@ -2,11 +2,12 @@
 
 Only now can the cluster mark that time `time_unsure`. Each row of it must have that caveat, or `gaps.csv` must name its
 time, and only once if the follower restarts. In the control the clocks stay as they are, and nothing may be named.
+The follower is to begin a moment ahead of the aggregator's time, as by a clock that was read just now.
 """
 
 from harness import wait_for
 from harness.api import now_ms
-from harness.follower import Follower, acked_until, query
+from harness.follower import Follower, acked_until, query, union
 from harness.procedures import power_cut
 
 from ..case import Stage, Wrong, case, verdict
@@ -16,11 +17,11 @@ from ..case import Stage, Wrong, case, verdict
 def follower_hides_late_doubt_of_dates(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([4], drill=True, minute=-120)
     power_cut(cluster, fleet, -60)
-    follower = Follower(cluster, "readings", "--from", wait_for("the time", lambda: now_ms(cluster)))
+    follower = Follower(cluster, "readings", "--from", wait_for("the time", lambda: now_ms(cluster)) + 500)
 
     def wait_for_rows_of_now() -> None:
         now = acked_until(cluster, fleet)
-        wait_for("its rows", lambda: query(f"from {follower.table()} where epoch_ms(time) >= {now} limit 1"))
+        wait_for("its rows", lambda: query(f"from {union([follower])} where epoch_ms(time) >= {now} limit 1"))
 
     wait_for_rows_of_now()
     if not stage.control:

@@ -25,6 +25,9 @@ use self::cursor::Cursor;
 use self::outlet::{Destination, Outlet};
 use crate::cli::By;
 
+/// The stock's time is that of an aggregator's last view, which may be behind the present that the user has just read.
+const STOCK_LAG_MS: u64 = 2000;
+
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum What {
     /// Every acked reading, backlogs included
@@ -87,7 +90,10 @@ impl Options {
         let outlet = Outlet::open(&folder, new, || {
             is_new = true;
             let [start, now] = [from, stock.time].map(moment::text);
-            ensure!(from <= stock.time, "--from ({start}) is after the cluster's time ({now})");
+            ensure!(
+                from <= stock.time + STOCK_LAG_MS,
+                "--from ({start}) is after the cluster's time ({now})"
+            );
             Ok(())
         })?;
         let (Cursor { subject, .. }, from) = (outlet.cursor(), outlet.cursor().first_window().start_ms());
