@@ -42,7 +42,7 @@ pub fn open_each<const N: usize, const B: usize>(count: usize, opening: &mut imp
 
 /// Frames of `N` bytes with bodies of `B`, and what to do with those.
 pub trait Opening<const N: usize, const B: usize> {
-    /// It may be asked before [`Self::on_opened`] has had the three frames before, so that must change no key.
+    /// It may be asked before [`Self::on_opened`] has had the seven frames before, so that must change no key.
     fn sealed(&self, index: usize) -> (&[u8; N], &Key);
 
     /// It gets every frame once, in order. A forged frame's body is `None`.

@@ -3,6 +3,7 @@
 //! No branch and no address depends on a key or a body, and a tag is compared as a whole.
 
 use std::borrow::Borrow;
+use std::ops::Range;
 
 use archmage::intrinsics::x86_64::*;
 use archmage::{X64V3CryptoToken, X64V4xToken, arcane, rite};
@@ -11,8 +12,6 @@ use nordlicht_wire::{HEADER, Key, TAG};
 use crate::{MAX_BODY, Opening};
 
 const BLOCK: usize = 16;
-/// So many frames are opened before any is passed on. With more, a caller's hints for memory would come in bursts.
-const GROUP: usize = 4;
 
 /// The cipher's two constants: the Fibonacci numbers modulo 256.
 const FIBONACCI: [u8; 2 * BLOCK] = {
@@ -43,6 +42,37 @@ fn block(bytes: &[u8], at: usize) -> &[u8; BLOCK] {
 #[inline(always)]
 fn block_mut(bytes: &mut [u8], at: usize) -> &mut [u8; BLOCK] {
     bytes[at..].first_chunk_mut().expect("a tag follows the body")
+}
+
+/// Work that is done in pieces between the cipher's rounds, one piece for each key. The rounds leave most of a
+/// processor's units idle, and it can't look past so many of them for other work.
+trait Aside {
+    fn do_piece(&mut self);
+}
+
+impl Aside for () {
+    #[inline(always)]
+    fn do_piece(&mut self) {}
+}
+
+/// The frames of the last group, while they are passed on.
+struct Opened<'a, O, const N: usize, const B: usize, const KEYS: usize> {
+    opening: &'a mut O,
+    left: Range<usize>,
+    bodies: [[u8; MAX_BODY]; KEYS],
+    are_authentic: [bool; KEYS],
+}
+
+impl<O: Opening<N, B>, const N: usize, const B: usize, const KEYS: usize> Aside
+    for Opened<'_, O, N, B, KEYS>
+{
+    #[inline(always)]
+    fn do_piece(&mut self) {
+        if let Some(index) = self.left.next() {
+            let body = self.bodies[index % KEYS].first_chunk();
+            self.opening.on_opened(index, body.filter(|_| self.are_authentic[index % KEYS]));
+        }
+    }
 }
 
 /// The cipher, in a module that has `Vector`, its number of `KEYS`, `join` and `split`.
@@ -77,31 +107,46 @@ macro_rules! cipher {
             ]
         }
 
-        /// Returns the two halves of the bodies, decrypted if it `OPENS` and else encrypted, and the right tags.
+        /// The keys, the nonces, and the two blocks that begin with the bodies.
         #[rite]
-        fn run<const N: usize, const OPENS: bool>(
+        fn load<const N: usize>(
             token: $Token,
             frames: &[impl Borrow<[u8; N]>; KEYS],
             keys: &[impl Borrow<Key>; KEYS],
-        ) -> [Vector; 3] {
-            let len = N - HEADER - TAG;
-            let masks =
-                [repeat(token, &MASKS, MAX_BODY - len), repeat(token, &MASKS, MAX_BODY - len + BLOCK)];
-            let (c0, c1) = (repeat(token, &FIBONACCI, 0), repeat(token, &FIBONACCI, BLOCK));
+        ) -> [Vector; 4] {
             let mut blocks = [_mm_setzero_si128(); KEYS];
             for (loaded, key) in blocks.iter_mut().zip(keys) {
                 *loaded = _mm_loadu_si128(&key.borrow().0);
             }
-            let (key, nonce) = (join(token, blocks), gather(token, frames, 0));
+            let first = gather(token, frames, HEADER);
+            let second = if N > HEADER + BLOCK + TAG { gather(token, frames, HEADER + BLOCK) } else { first };
+            [join(token, blocks), gather(token, frames, 0), first, second]
+        }
+
+        /// Returns the two halves of the bodies, decrypted if it `OPENS` and else encrypted, and the right tags.
+        #[rite]
+        fn run<const N: usize, const OPENS: bool>(
+            token: $Token,
+            [key, nonce, first, second]: [Vector; 4],
+            aside: &mut impl Aside,
+        ) -> [Vector; 3] {
+            // If the compiler unrolled these loops, it would move all rounds behind the work aside.
+            let pieces = if OPENS { std::hint::black_box(KEYS / 2) } else { KEYS / 2 };
+            let len = N - HEADER - TAG;
+            let masks =
+                [repeat(token, &MASKS, MAX_BODY - len), repeat(token, &MASKS, MAX_BODY - len + BLOCK)];
+            let (c0, c1) = (repeat(token, &FIBONACCI, 0), repeat(token, &FIBONACCI, BLOCK));
 
             let both = $xor(key, nonce);
             let mut s = [both, c1, c0, c1, both, $xor(key, c0), $xor(key, c1), $xor(key, c0)];
-            for _ in 0..10 {
-                s = update(token, s, nonce, key);
+            for _ in 0..pieces {
+                for _ in 0..10 / (KEYS / 2) {
+                    s = update(token, s, nonce, key);
+                }
+                aside.do_piece();
             }
 
-            let second = if len > BLOCK { gather(token, frames, HEADER + BLOCK) } else { masks[1] };
-            let given = [$and(gather(token, frames, HEADER), masks[0]), $and(second, masks[1])];
+            let given = [$and(first, masks[0]), $and(second, masks[1])];
             let other = [
                 $xor(given[0], $and($xor($xor(s[6], s[1]), $and(s[2], s[3])), masks[0])),
                 $xor(given[1], $and($xor($xor(s[2], s[5]), $and(s[6], s[7])), masks[1])),
@@ -110,9 +155,13 @@ macro_rules! cipher {
             s = update(token, s, plain[0], plain[1]);
 
             let lengths = $xor(s[2], join(token, [_mm_set_epi64x(8 * len as i64, 0); KEYS]));
-            for _ in 0..7 {
-                s = update(token, s, lengths, lengths);
+            for _ in 0..pieces {
+                for _ in 0..6 / (KEYS / 2) {
+                    s = update(token, s, lengths, lengths);
+                }
+                aside.do_piece();
             }
+            s = update(token, s, lengths, lengths);
             let tag = $xor($xor($xor(s[0], s[1]), $xor(s[2], s[3])), $xor($xor(s[4], s[5]), s[6]));
             [other[0], other[1], tag]
         }
@@ -120,7 +169,7 @@ macro_rules! cipher {
         #[arcane]
         fn seal_groups<const N: usize>(token: $Token, drafts: &mut [[[u8; N]; KEYS]], keys: &[[Key; KEYS]]) {
             for (drafts, keys) in drafts.iter_mut().zip(keys) {
-                let [low, high, tags] = run::<N, false>(token, drafts, keys);
+                let [low, high, tags] = run::<N, false>(token, load(token, drafts, keys), &mut ());
                 let (low, high, tags) = (split(token, low), split(token, high), split(token, tags));
                 for (place, draft) in drafts.iter_mut().enumerate() {
                     // A short body's block reaches into the tag, which is written last.
@@ -139,33 +188,30 @@ macro_rules! cipher {
             count: usize,
             opening: &mut impl Opening<N, B>,
         ) {
-            let (mut bodies, mut are_authentic) = ([[0; MAX_BODY]; GROUP], [false; GROUP]);
-            for first in (0..count).step_by(GROUP) {
-                let len = GROUP.min(count - first);
-                for part in (0..GROUP).step_by(KEYS).take_while(|part| *part < len) {
-                    let (frame, key) = opening.sealed(first + part);
-                    let (mut frames, mut keys) = ([frame; KEYS], [key; KEYS]);
-                    for place in 1..KEYS {
-                        (frames[place], keys[place]) = opening.sealed(first + (part + place).min(len - 1));
-                    }
-                    let [low, high, tags] = run::<N, true>(token, &frames, &keys);
-                    let (low, high) = (split(token, low), split(token, high));
-                    let differences = split(token, $xor(tags, gather::<N>(token, &frames, N - TAG)));
-                    for place in 0..KEYS {
-                        _mm_storeu_si128(block_mut(&mut bodies[part + place], 0), low[place]);
-                        if B > BLOCK {
-                            _mm_storeu_si128(block_mut(&mut bodies[part + place], BLOCK), high[place]);
-                        }
-                        are_authentic[part + place] =
-                            _mm_testz_si128(differences[place], differences[place]) != 0;
-                    }
+            let (bodies, are_authentic) = ([[0; MAX_BODY]; KEYS], [false; KEYS]);
+            let mut opened = Opened { opening, left: 0..0, bodies, are_authentic };
+            for first in (0..count).step_by(KEYS) {
+                let (frame, key) = opened.opening.sealed(first);
+                let (mut frames, mut keys) = ([frame; KEYS], [key; KEYS]);
+                for place in 1..KEYS {
+                    (frames[place], keys[place]) = opened.opening.sealed((first + place).min(count - 1));
                 }
-                for place in 0..len {
-                    opening.on_opened(
-                        first + place,
-                        bodies[place].first_chunk().filter(|_| are_authentic[place]),
-                    );
+                let (given, given_tags) = (load(token, &frames, &keys), gather::<N>(token, &frames, N - TAG));
+                let [low, high, tags] = run::<N, true>(token, given, &mut opened);
+                let (low, high) = (split(token, low), split(token, high));
+                let differences = split(token, $xor(tags, given_tags));
+                for place in 0..KEYS {
+                    _mm_storeu_si128(block_mut(&mut opened.bodies[place], 0), low[place]);
+                    if B > BLOCK {
+                        _mm_storeu_si128(block_mut(&mut opened.bodies[place], BLOCK), high[place]);
+                    }
+                    opened.are_authentic[place] =
+                        _mm_testz_si128(differences[place], differences[place]) != 0;
                 }
+                opened.left = first..count.min(first + KEYS);
+            }
+            while !opened.left.is_empty() {
+                opened.do_piece();
             }
         }
 
