@@ -182,21 +182,6 @@ macro_rules! cipher {
             }
         }
 
-        /// [`load`] for the first of these frames, and their tags. A short group repeats its last frame.
-        #[rite]
-        fn load_sealed<const N: usize, const B: usize>(
-            token: $Token,
-            opening: &impl Opening<N, B>,
-            indexes: Range<usize>,
-        ) -> ([Vector; 4], Vector) {
-            let (frame, key) = opening.sealed(indexes.start);
-            let (mut frames, mut keys) = ([frame; KEYS], [key; KEYS]);
-            for place in 1..KEYS {
-                (frames[place], keys[place]) = opening.sealed((indexes.start + place).min(indexes.end - 1));
-            }
-            (load(token, &frames, &keys), gather::<N>(token, &frames, N - TAG))
-        }
-
         #[arcane]
         pub fn open_each<const N: usize, const B: usize>(
             token: $Token,
@@ -205,16 +190,13 @@ macro_rules! cipher {
         ) {
             let (bodies, are_authentic) = ([[0; MAX_BODY]; KEYS], [false; KEYS]);
             let mut opened = Opened { opening, left: 0..0, bodies, are_authentic };
-            if count == 0 {
-                return;
-            }
-            // A group is loaded before the rounds of the one before, or its own first rounds would wait for that.
-            let mut next = load_sealed(token, opened.opening, 0..count);
             for first in (0..count).step_by(KEYS) {
-                let (given, given_tags) = next;
-                if first + KEYS < count {
-                    next = load_sealed(token, opened.opening, first + KEYS..count);
+                let (frame, key) = opened.opening.sealed(first);
+                let (mut frames, mut keys) = ([frame; KEYS], [key; KEYS]);
+                for place in 1..KEYS {
+                    (frames[place], keys[place]) = opened.opening.sealed((first + place).min(count - 1));
                 }
+                let (given, given_tags) = (load(token, &frames, &keys), gather::<N>(token, &frames, N - TAG));
                 let [low, high, tags] = run::<N, true>(token, given, &mut opened);
                 let (low, high) = (split(token, low), split(token, high));
                 let differences = split(token, $xor(tags, given_tags));
