@@ -128,7 +128,8 @@ impl ClusterMap {
     }
 
     fn public_pair(&self, role: Role, pair: [u16; 2]) -> Option<[SocketAddr; 2]> {
-        let [first, second] = pair.map(|index| self.nodes.get(&role.node(index))?.public);
-        Some([first?, second?])
+        // Each join asks for these, and each copy of an address stalls.
+        let public = |index| self.nodes.get(&role.node(index))?.public.as_ref();
+        Some([*public(pair[0])?, *public(pair[1])?])
     }
 }
