@@ -165,6 +165,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 ## Placement and overload
 
 - [The kernel sheds replays](marked-repeats.md)
+- [Floods without their mark](unmarked-floods.md)
 - [Sockets in order](ordered-sockets.md)
 - [Unheard seats are placed together](unheard-seats.md)
 - [Refilling a second copy](refill.md)

@@ -275,12 +275,11 @@ impl Reading {
     #[inline]
     pub fn run(bundle: &[u8]) -> &[[u8; Self::LEN]] {
         let frames = bundle.as_chunks::<{ Self::LEN }>().0;
-        let feeder = |frame: &[u8; Self::LEN]| Reader(&frame[1..]).u16();
-        let wanted = frames.first().map_or(0, feeder);
-        let belongs = |frame: &&[u8; Self::LEN]| {
-            feeder(frame) == wanted && (Self::is_one(frame) || frame[0] & 0xF0 == Kind::Headroom as u8)
-        };
-        &frames[..frames.iter().take_while(belongs).count()]
+        // The kind and the feeder, as one number.
+        let start = |frame: &[u8; Self::LEN]| Reader(frame).u32() & 0xFF_FFF0;
+        let feeder = frames.first().map_or(0, start) & !0xFF;
+        let [reading, report] = [Kind::Reading, Kind::Headroom].map(|kind| feeder | kind as u32);
+        &frames[..frames.iter().take_while(|it| start(it) == reading || start(it) == report).count()]
     }
 
     #[inline(always)]

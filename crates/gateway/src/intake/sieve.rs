@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use nordlicht_store::seats_of;
 use nordlicht_wire::{Reading, ReadingHead};
 
 use super::slot::Sample;
@@ -42,18 +43,14 @@ impl Sieve {
         self.fresh.len() + self.waiting[0].len()
     }
 
-    /// Starts with only the frames that are `kept`. Returns how many others there are.
+    /// Starts with only some frames: `kept` gives a bit for each of up to 64. Returns how many others there are.
     #[inline(always)]
-    pub fn start_with(&mut self, frames: &[Frame], is_kept: impl Fn(&Frame) -> bool) -> usize {
-        self.start(frames);
-        let (places, mut kept) = (&mut self.waiting[0], 0);
-        // Without a branch, since nothing tells which frames a flood puts where.
-        for (place, frame) in (0..).zip(frames) {
-            places[kept] = place;
-            kept += usize::from(is_kept(frame));
+    pub fn start_with(&mut self, frames: &[Frame], kept: impl Fn(&[Frame]) -> u64) -> usize {
+        self.start(&[]);
+        for (word, some) in frames.chunks(u64::BITS as usize).enumerate() {
+            self.waiting[0].extend(seats_of(word, kept(some)).map(|place| place as u16));
         }
-        places.truncate(kept);
-        frames.len() - kept
+        frames.len() - self.waiting[0].len()
     }
 
     pub fn is_done(&self) -> bool {

@@ -202,25 +202,37 @@ fn a_batch_that_spans_stretches_gaps_and_saved_readings_has_each_new_one_acked_o
 
 #[test]
 fn a_flood_of_replays_is_shed_unopened_and_the_new_readings_among_them_are_kept() {
-    for has_rested in [false, true] {
+    for (has_rested, is_far_behind) in [(false, true), (false, false), (true, false)] {
         let mut bench = bench();
         let replays =
             Vec::from_iter((0..200).map(|it| sealed(reading(it % 10, 20_000 + 200 * i64::from(it)))));
-        bench.take(&replays);
-        bench.commit();
+        replays.chunks(50).for_each(|some| bench.take(some));
+        assert_eq!(bench.commit().readings, 200);
         bench.intake.old.repeats.on_commit(24);
-        bench.has_rested = has_rested;
+        (bench.has_rested, bench.is_far_behind) = (has_rested, is_far_behind);
         bench.take(&replays);
         let opened = bench.worker.counters.duplicates_accepted;
         bench.commit();
         bench.take(&[&replays[..], &[reading(0, 0), reading(1, 3000)].map(sealed)].concat());
         assert_eq!(
             (bench.worker.counters.duplicates_accepted, bench.taken()),
-            (opened, 1 + u64::from(has_rested))
+            (opened, 2 - u64::from(is_far_behind))
         );
 
         (0..2).for_each(|_| bench.intake.old.repeats.on_commit(24));
         bench.take(&replays[..1]);
         assert_eq!(bench.worker.counters.duplicates_accepted, opened + 1, "the flood has ended");
     }
+}
+
+#[test]
+fn a_busy_gateway_opens_only_some_of_a_flood_from_beyond_the_horizon_and_keeps_the_live_readings() {
+    let mut bench = bench();
+    let replays = Vec::from_iter((0..100).map(|it| sealed(reading(it % 10, 700_000 + 200 * i64::from(it)))));
+    (0..2).for_each(|_| bench.take(&replays));
+    bench.commit();
+    bench.intake.old.repeats.on_commit(24);
+    (bench.has_rested, bench.worker.counters.frames_opened) = (false, 0);
+    (0..10).for_each(|seat| bench.take(&[&replays[..], &[sealed(reading(seat, 0))]].concat()));
+    assert_eq!((bench.worker.counters.frames_opened, bench.taken()), (2 * 100 + 10, 10));
 }

@@ -36,7 +36,44 @@ fn a_mixed_train_saves_and_acks_what_its_frames_would_one_by_one() {
     }
 }
 
+#[test]
+fn a_flood_in_any_order_costs_no_live_reading_its_ack_and_no_report() {
+    for seed in 0..50 {
+        let (rng, mut bench) = (&mut SmallRng::seed_from_u64(seed), bench());
+        let at = |(seat, step): (u32, i64)| reading(seat, 200 * step);
+        let (saved, new): (Vec<_>, Vec<_>) =
+            itertools::iproduct!(0..10, 0..40).partition(|(_, step)| *step > 4 || rng.random_bool(0.5));
+        let replays = Vec::from_iter(saved.into_iter().map(at).map(sealed));
+        replays.chunks(20).for_each(|some| bench.take(some));
+        assert_eq!(bench.commit().readings, replays.len() as u64);
+        bench.take(&replays);
+        bench.commit();
+        bench.intake.old.repeats.on_commit(24);
+        bench.take(&replays);
+
+        (bench.has_rested, bench.is_far_behind) = (seed % 3 == 0, seed % 3 == 1);
+        let mut frames = replays.repeat(2);
+        frames.extend(new.iter().copied().map(at).map(sealed).chain([report((1, MASTER))]));
+        frames.shuffle(rng);
+        let opened = bench.worker.counters.frames_opened;
+        frames.chunks(rng.random_range(1..600)).for_each(|train| bench.take(train));
+        let counters = &bench.worker.counters;
+        assert_eq!((counters.frames_opened - opened, counters.headroom_reports), (new.len() as u64, 1));
+        let acks = bench.acks();
+        for Reading { head, .. } in new.into_iter().map(at) {
+            assert!(acks.iter().any(|(_, ack)| ack.seat == head.seat && ack.covers(head.window(), 0)));
+        }
+    }
+}
+
 const NEXT: MasterKey = MasterKey([8; 32]);
+
+fn report((counter, master): (u32, MasterKey)) -> [u8; Reading::LEN] {
+    let (seat, headroom) = (Seat::default(), Headroom { baseline_w: 0, up_w: 1, down_w: 1 }.into());
+    let (meter, connection) = Default::default();
+    HeadroomReport { seat, number: (1, counter), edition: 1, meter, connection, headroom }
+        .seal(&master.device_key(0))
+}
 
 fn changing_keys() -> Bench {
     let mut bench = Bench { intake: Intake::new(0, NOW), ..bench() };
@@ -46,12 +83,6 @@ fn changing_keys() -> Bench {
 
 #[test]
 fn no_report_under_a_seats_last_key_is_taken_after_one_under_its_next() {
-    let report = |(counter, master): (u32, MasterKey)| {
-        let (seat, headroom) = (Seat::default(), Headroom { baseline_w: 0, up_w: 1, down_w: 1 }.into());
-        let (meter, connection) = Default::default();
-        HeadroomReport { seat, number: (1, counter), edition: 1, meter, connection, headroom }
-            .seal(&master.device_key(0))
-    };
     let mut bench = changing_keys();
     bench.take(&[(1, MASTER), (2, NEXT), (3, MASTER), (4, NEXT)].map(report));
     let counters = &bench.worker.counters;
