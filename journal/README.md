@@ -37,6 +37,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Prefetches that the processor drops](dropped-prefetches.md)
 - [Halving the gateway again: a miss](gateway-trains.md)
 - [Real loads before the work](loads-before-work.md)
+- [Work beside the cipher's rounds](overlapping-the-cipher.md)
 - [A gateway reads its own streams](fewer-wakings.md)
 - [Bundles of 72 ms](longer-bundles.md)
 - [Servers 1.5 times as cheap: a miss](servers-against-0.5.md)

@@ -31,12 +31,12 @@ So a replay now takes about 11 ns, which is 7% of a new reading and twice the ro
 |---|---|---|
 | Has just rested | Shed, but for one in 16 live readings | Taken |
 | Is busy | The same | Taken, up to one in 16 live readings. It was shed before |
-| Has been behind for 200 ms | The same | Shed by its time alone, in under 2 ns. Its device sends it again |
+| Has been behind for 200 ms | The same | Shed by its time alone. Its device sends it again |
 
 No live reading is shed in any of these. A saved reading whose ack was lost is in the summaries of the next acks, and a longer backlog comes in batches, which this doesn't touch.
 
 **A wrong guess:** that the ledger's test is cheap enough to replace the test of the time. A flood from beyond the horizon has no bits, and each of its frames would have been opened and refused.
-And a saturated gateway had been *cheaper* before: at a load of 63%, 33c32d6f acked all live readings on time, and the build with only the ledger's test 97.9% in the worst second. Hence the last row.
+And a saturated gateway had been *cheaper* before: at a load of 63%, 33c32d6f acked all live readings on time, and the build with only the ledger's test 97.9% in the worst second, though under a profiler. Hence the last row.
 
 ## What stands in the way
 

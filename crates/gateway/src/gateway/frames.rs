@@ -130,10 +130,12 @@ impl Gateway {
                         runs.iter().take(RUNS_WARMED).for_each(|run| owned.intake.warm(step, run, ledger));
                     }
                 }
-                let Some((owned, ledger, runs)) = jobs.get_mut(position.wrapping_sub(Intake::WARMING_STEPS))
+                let Some([(owned, ledger, runs), later @ ..]) =
+                    jobs.get_mut(position.wrapping_sub(Intake::WARMING_STEPS)..)
                 else {
                     continue;
                 };
+                let coming = later.first().map(|(owned, _, runs)| owned.intake.coming_seats(runs));
                 let Some(table) = roster.table(owned.feeder) else { continue };
                 let context = &mut Context {
                     time,
@@ -145,6 +147,7 @@ impl Gateway {
                     table,
                     ledger,
                     worker,
+                    coming: coming.unwrap_or_default(),
                 };
                 owned.intake.take_all(runs, context);
             }

@@ -154,6 +154,7 @@ impl Gateway {
             table,
             ledger,
             worker: &mut self.workers[0],
+            coming: Default::default(),
         });
         (self.lane.taken, owned.offered) = (self.lane.taken + taken, owned.offered + taken as u32);
         taken

@@ -3,6 +3,7 @@
 mod acks;
 pub mod admission;
 mod batches;
+mod coming;
 mod contacts;
 mod next_keys;
 mod old;
@@ -34,6 +35,7 @@ use nordlicht_wire::{
 
 pub use self::acks::Closing;
 use self::acks::Note;
+pub use self::coming::ComingSeats;
 use self::contacts::Contacts;
 use self::next_keys::NextKeys;
 pub use self::old::Limits;
@@ -154,6 +156,8 @@ pub struct Context<'a> {
     pub has_rested: bool,
     pub lane: Limits,
     pub worker: &'a mut Worker,
+    /// Those of the feeder that the worker takes next.
+    pub coming: ComingSeats<'a>,
 }
 
 /// One owned feeder: its seats, and the readings taken since its last commit.

@@ -10,6 +10,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at, preload};
 use nordlicht_wire::{HEADER, Key, LiveBatch, Reading, ReadingHead, Refusal, Verdict, WINDOW_MS};
 
+use super::coming::{ComingSeats, DENSE_ONE_IN};
 use super::sieve::{Frame, Fresh, Sieve, head};
 use super::slot::{Known, Slot};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
@@ -19,8 +20,6 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie before and after the first.
 const SPREAD_MS: [u64; 2] = [20, 90];
-/// If a train has a reading for one in so many seats, loading all seats in order is quicker than loading its own.
-const DENSE_ONE_IN: usize = 5;
 
 /// A run while it is taken.
 pub(super) struct Taking<'a> {
@@ -42,14 +41,15 @@ impl<'a> Taking<'a> {
 }
 
 /// A slot while a train's `fresh` frames are opened for it.
-struct Filling<'a, 'b> {
+struct Filling<'a, 'b, 'c> {
     frames: &'a [Frame],
     fresh: &'a [Fresh],
     unusual: &'a mut Vec<u16>,
     slot: &'a mut Slot<'b>,
+    coming: ComingSeats<'c>,
 }
 
-impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_> {
+impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_, '_> {
     #[inline(always)]
     fn sealed(&self, index: usize) -> (&Frame, &Key) {
         let Fresh { sample, place } = self.fresh[index];
@@ -59,6 +59,7 @@ impl Opening<{ Reading::LEN }, { Reading::BODY }> for Filling<'_, '_> {
     #[inline(always)]
     fn on_opened(&mut self, index: usize, body: Option<&[u8; Reading::BODY]>) {
         let Fresh { sample, place } = self.fresh[index];
+        self.coming.step();
         // In a closure, this would stay a call.
         if let Some(body) = body
             && let Some(values) = Reading::valid_values_in(body)
@@ -223,7 +224,7 @@ impl Intake {
         }
     }
 
-    /// Loads the seats of the fresh readings. Returns whether it has loaded all seats.
+    /// Loads the seats of the fresh readings, in case [`ComingSeats`] has not. Returns whether it has loaded all seats.
     #[inline(never)]
     fn preload_seats(&self, sieve: &Sieve) -> bool {
         let (states, latest) = (&self.seat_states[..], self.headrooms.latest());
@@ -252,9 +253,13 @@ impl Intake {
         context: &mut Context<'_>,
     ) -> bool {
         let first = (&head(&frames[usize::from(fresh[0].place)]), Known::UsualTime);
+        let mut coming = context.coming;
         let taken = self.fill_slot(first, (taking.source, taking.sender), context, |slot| {
-            nordlicht_cipher::open_each(fresh.len(), &mut Filling { frames, fresh, unusual, slot });
+            let filling = &mut Filling { frames, fresh, unusual, slot, coming };
+            nordlicht_cipher::open_each(fresh.len(), filling);
+            coming = filling.coming;
         });
+        context.coming = coming;
         context.worker.counters.frames_opened += taken.unwrap_or(0) as u64;
         taken.is_some()
     }

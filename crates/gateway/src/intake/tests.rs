@@ -133,6 +133,7 @@ impl Bench {
             table: &self.table,
             ledger: &mut self.ledger,
             worker: &mut self.worker,
+            coming: Default::default(),
         };
         work(&mut self.intake, context)
     }
