@@ -30,13 +30,16 @@ So a replay now takes about 11 ns, which is 7% of a new reading and twice the ro
 | The gateway | A frame whose slot is taken | An old frame whose slot is free |
 |---|---|---|
 | Has just rested | Shed, but for one in 16 live readings | Taken |
-| Is busy | The same | Taken, up to one in 16 live readings. It was shed before |
-| Has been behind for 200 ms | The same | Shed by its time alone. Its device sends it again |
+| Is busy, for the first old frame for each live reading of a commit | The same | Taken, up to one in 16 live readings. It was shed before |
+| Is busy, beyond those | Shed by its time alone, as before | The same. Its device sends it again |
 
 No live reading is shed in any of these. A saved reading whose ack was lost is in the summaries of the next acks, and a longer backlog comes in batches, which this doesn't touch.
 
 **A wrong guess:** that the ledger's test is cheap enough to replace the test of the time. A flood from beyond the horizon has no bits, and each of its frames would have been opened and refused.
-And a saturated gateway had been *cheaper* before: at a load of 63%, 33c32d6f acked all live readings on time, and the build with only the ledger's test 97.9% in the worst second, though under a profiler. Hence the last row.
+And the test of the time is cheaper still, which decides at saturation.
+
+I then shed by time only once a gateway had been behind for 200 ms ("Shed a flood's replays by their bit in the ledger, before the sieve"). With 820,000 devices on one core, its worst second had 60 and 58% on time, where 33c32d6f had 93 and 81.
+Acks were no later, so I take it that the sockets overflow long before those 200 ms. The lack of a rest shows it sooner.
 
 ## What stands in the way
 

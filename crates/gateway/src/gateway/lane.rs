@@ -106,7 +106,6 @@ impl Gateway {
         Limits {
             is_full: self.lane.is_full,
             is_late: !self.workload.has_caught_up(),
-            is_far_behind: !self.workload.keeps_up(),
             resent_before_ms: time.ms().saturating_sub(at.since(emptied_at).as_millis() as u64 + LIVE_MS),
             step: self.lane.step,
         }

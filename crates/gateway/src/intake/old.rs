@@ -36,8 +36,6 @@ pub struct Limits {
     pub is_full: bool,
     /// The thread is behind with urgent work, so live readings may have grown old in its sockets.
     pub is_late: bool,
-    /// It has been for so long that live readings are near being late.
-    pub is_far_behind: bool,
     /// No reading that was sampled before this has grown old there, so its device has sent it as an old one.
     pub resent_before_ms: u64,
     /// A step takes no further frame once it has so many readings.

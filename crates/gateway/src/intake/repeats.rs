@@ -47,11 +47,11 @@ impl Repeats {
         self.looks.is_some_and(|looks| self.count >= looks)
     }
 
-    /// Whether a flood has had more old frames for free slots than links lose. They may be beyond the horizon, or wait in the
-    /// lane already.
+    /// Whether a busy gateway has searched enough of a flood's old frames for this commit: about one for each live reading,
+    /// or until it has found more free slots than links lose. Such frames may be beyond the horizon, or wait in the lane already.
     #[inline]
-    fn has_many_unheld(&self) -> bool {
-        self.looks.is_some_and(|looks| self.unheld >= looks)
+    fn have_had_their_search(&self) -> bool {
+        self.looks.is_some_and(|looks| self.count >= LIVE_FOR_A_LOOK * looks || self.unheld >= looks)
     }
 }
 
@@ -101,18 +101,18 @@ impl<'a> Recent<'a> {
 }
 
 impl Intake {
-    /// In a flood, it leaves out the readings whose slots are taken. A lost reading's retry is among the old frames. Those are
-    /// all left out only while live readings would be late otherwise.
+    /// In a flood, it leaves out the readings whose slots are taken. A lost reading's retry is among the old frames.
+    /// Without time to spare, only some of those are searched for it.
     #[inline]
     pub(super) fn start_sieve(
         &mut self,
         frames: &[Frame],
         sieve: &mut Sieve,
         admission: &Admission<'_>,
-        Context { ledger, worker, lane, time, has_rested, .. }: &mut Context<'_>,
+        Context { ledger, worker, time, has_rested, .. }: &mut Context<'_>,
     ) {
         let repeats = &mut self.old.repeats;
-        let only_live = lane.is_far_behind || !*has_rested && repeats.has_many_unheld();
+        let only_live = !*has_rested && repeats.have_had_their_search();
         if !repeats.are_a_flood() || frames.len() < SHORTEST_FILTERED && !only_live {
             return sieve.start(frames);
         }

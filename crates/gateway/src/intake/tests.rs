@@ -36,7 +36,6 @@ struct Bench {
     has_rested: bool,
     lane_is_full: bool,
     is_late: bool,
-    is_far_behind: bool,
     now_ms: u64,
     commits: u64,
     /// The port that frames come from.
@@ -76,7 +75,6 @@ fn bench() -> Bench {
         has_rested: true,
         lane_is_full: false,
         is_late: false,
-        is_far_behind: false,
         now_ms: NOW_MS,
         commits: 0,
         port: 1,
@@ -126,7 +124,6 @@ impl Bench {
             lane: intake::Limits {
                 is_full: self.lane_is_full,
                 is_late: self.is_late,
-                is_far_behind: self.is_far_behind,
                 resent_before_ms: self.now_ms - 10_000,
                 step: 100,
             },

@@ -202,21 +202,21 @@ fn a_batch_that_spans_stretches_gaps_and_saved_readings_has_each_new_one_acked_o
 
 #[test]
 fn a_flood_of_replays_is_shed_unopened_and_the_new_readings_among_them_are_kept() {
-    for (has_rested, is_far_behind) in [(false, true), (false, false), (true, false)] {
+    for (has_rested, trains) in [(false, 1), (false, 6), (true, 6)] {
         let mut bench = bench();
         let replays =
             Vec::from_iter((0..200).map(|it| sealed(reading(it % 10, 20_000 + 200 * i64::from(it)))));
         replays.chunks(50).for_each(|some| bench.take(some));
         assert_eq!(bench.commit().readings, 200);
         bench.intake.old.repeats.on_commit(24);
-        (bench.has_rested, bench.is_far_behind) = (has_rested, is_far_behind);
-        bench.take(&replays);
+        bench.has_rested = has_rested;
+        (0..trains).for_each(|_| bench.take(&replays));
         let opened = bench.worker.counters.duplicates_accepted;
         bench.commit();
         bench.take(&[&replays[..], &[reading(0, 0), reading(1, 3000)].map(sealed)].concat());
         assert_eq!(
             (bench.worker.counters.duplicates_accepted, bench.taken()),
-            (opened, 2 - u64::from(is_far_behind))
+            (opened, 1 + u64::from(has_rested || trains == 1))
         );
 
         (0..2).for_each(|_| bench.intake.old.repeats.on_commit(24));

@@ -51,8 +51,8 @@ fn a_flood_in_any_order_costs_no_live_reading_its_ack_and_no_report() {
         bench.intake.old.repeats.on_commit(24);
         bench.take(&replays);
 
-        (bench.has_rested, bench.is_far_behind) = (seed % 3 == 0, seed % 3 == 1);
-        let mut frames = replays.repeat(2);
+        bench.has_rested = seed % 2 == 0;
+        let mut frames = replays.repeat(4);
         frames.extend(new.iter().copied().map(at).map(sealed).chain([report((1, MASTER))]));
         frames.shuffle(rng);
         let opened = bench.worker.counters.frames_opened;
