@@ -40,3 +40,19 @@ fn heatwave() {
 fn without_acks() {
     play(&[DeviceEffect::DropAcks]);
 }
+
+/// Time it with `perf`: its fleet is too large for the caches, as a real shard's is.
+#[test]
+#[ignore = "it is for measuring"]
+fn drift() {
+    let mut stage = Stage::new("devices = 50_000\nfeeders = 30\n[[grid]]\nat = 0.0\nhz = 49.8\nramp_s = 20.0");
+    stage.run_ms(4000);
+    stage.start();
+    stage.command_every_ms = 29;
+    for step in 0..20_000 / 29 {
+        stage.response = (step * 29 / 20) as i16;
+        stage.summons.estimate_mhz = 50_000 - stage.response as u16 / 5;
+        stage.run_ms(29);
+    }
+    assert!(stage.finish().summary.applied > 600 * 50_000);
+}
