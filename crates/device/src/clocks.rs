@@ -7,7 +7,7 @@ use nordlicht_wire::{Anchor, Mono, drift};
 
 use crate::{DeviceTime, Terms};
 
-pub(crate) const RELAYS: usize = 2;
+const RELAYS: usize = 2;
 /// Controllers name the coordinators first. A majority of them answers any holder of a lease.
 pub(crate) const TAUGHT: usize = 3;
 pub(crate) const BOUNDS: usize = RELAYS + TAUGHT;
@@ -33,6 +33,20 @@ impl Bound {
         drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed()
     }
 
+    /// What an anchor of a command that is at most `age_us` old says of its clock.
+    #[inline(always)]
+    fn taught_by(anchor: &Anchor, now: DeviceTime, age_us: u64) -> Self {
+        let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
+        Self::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now)
+    }
+
+    /// Keeps the tighter of two bounds on one clock.
+    #[inline(always)]
+    fn tighten(&mut self, new: Self) {
+        let is_tighter = self.is_tighter_than(Self { clock: self.clock, ..new });
+        self.offset = core::hint::select_unpredictable(is_tighter, self.offset, new.offset);
+    }
+
     #[inline(always)]
     fn is_tighter_than(self, other: Self) -> bool {
         self.clock == other.clock && self.offset.wrapping_sub(other.offset).cast_signed() < 0
@@ -45,6 +59,21 @@ pub(crate) struct Dated {
     pub age_us: Option<u64>,
     /// A bit for each of the device's relays whose clock it names.
     pub relays: u8,
+}
+
+impl Dated {
+    /// `age_by` gives the command's greatest age by the bound in a place. `None` if the command disproves a bound.
+    #[inline(always)]
+    fn by(age_by: impl Fn(usize) -> Option<i64>) -> Option<Self> {
+        let (mut least_us, mut named) = (i64::MAX, 0);
+        for place in 0..BOUNDS {
+            if let Some(age_us) = age_by(place) {
+                (least_us, named) = (least_us.min(age_us), named | 1 << place);
+            }
+        }
+        let age_us = (least_us < i64::MAX).then_some(least_us.try_into().ok()?);
+        Some(Self { age_us, relays: named % (1 << RELAYS) })
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -93,34 +122,37 @@ impl Clocks {
 
     /// The greatest age of a command by one bound, if it names that clock.
     #[inline(always)]
-    pub fn age_by(&self, place: usize, now: DeviceTime, terms: &Terms<'_>) -> Option<i64> {
+    fn age_by(&self, place: usize, now: DeviceTime, terms: &Terms<'_>) -> Option<i64> {
         let bound = self.bounds[place];
         terms.issued(place, bound.clock).map(|issued| bound.beyond(issued, now))
     }
 
-    /// The clock of the bound in a place.
-    #[inline(always)]
-    pub fn clock(&self, place: usize) -> u64 {
-        self.bounds[place].clock
-    }
-
-    /// Moves the bound in a place, so that [`Self::age_by`] gives `age_us` for a command that was `issued` by its clock.
-    #[inline(always)]
-    pub fn set_age(&mut self, place: usize, now: DeviceTime, issued: Mono, age_us: i64) {
-        let bound = &mut self.bounds[place];
-        bound.offset = bound.offset.wrapping_add_signed(age_us - bound.beyond(issued, now));
-    }
-
     #[inline(always)]
     fn date_unless_disproved(&self, now: DeviceTime, terms: &Terms<'_>) -> Option<Dated> {
-        let (mut least_us, mut named) = (i64::MAX, 0);
-        for place in 0..BOUNDS {
-            if let Some(age_us) = self.age_by(place, now, terms) {
-                (least_us, named) = (least_us.min(age_us), named | 1 << place);
-            }
+        Dated::by(|place| self.age_by(place, now, terms))
+    }
+
+    /// Whether the taught bounds are those of a command's first clocks, in the same order.
+    #[inline(always)]
+    pub fn is_lined_up(&self, terms: &Terms<'_>) -> bool {
+        (0..TAUGHT).all(|place| terms.all_taught()[place].clock == self.bounds[RELAYS + place].clock)
+    }
+
+    /// [`Self::date`] for a command that is [lined up](Self::is_lined_up). `None` if the command disproves a bound.
+    #[inline(always)]
+    pub fn date_lined_up(&self, now: DeviceTime, terms: &Terms<'_>) -> Option<Dated> {
+        Dated::by(|place| match place.checked_sub(RELAYS) {
+            Some(taught) => Some(self.bounds[place].beyond(terms.all_taught()[taught].issued, now)),
+            None => self.age_by(place, now, terms),
+        })
+    }
+
+    /// [`Self::learn`] for a command that is lined up.
+    #[inline(always)]
+    pub fn learn_lined_up(&mut self, now: DeviceTime, terms: &Terms<'_>, age_us: u64) {
+        for (bound, anchor) in self.bounds[RELAYS..].iter_mut().zip(terms.all_taught()) {
+            bound.tighten(Bound::taught_by(anchor, now, age_us));
         }
-        let age_us = (least_us < i64::MAX).then_some(least_us.try_into().ok()?);
-        Some(Dated { age_us, relays: named % (1 << RELAYS) })
     }
 
     #[cold]
@@ -136,18 +168,14 @@ impl Clocks {
     /// Learns the first clocks of a command that is at most `age_us` old.
     #[inline(always)]
     pub fn learn(&mut self, now: DeviceTime, terms: &Terms<'_>, age_us: u64) {
-        let bound_of = move |anchor: &Anchor| {
-            let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
-            Bound::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now)
-        };
+        let bound_of = move |anchor: &Anchor| Bound::taught_by(anchor, now, age_us);
         let taught = self.bounds.last_chunk_mut::<TAUGHT>().expect("they are the last");
         if (0..TAUGHT).any(|place| terms.taught(place).is_some_and(|it| it.clock != taught[place].clock)) {
             line_up(taught, (0..TAUGHT).filter_map(|place| terms.taught(place)).map(bound_of));
         }
         for (place, bound) in taught.iter_mut().enumerate() {
             let Some(new) = terms.taught(place).map(bound_of) else { break };
-            let is_tighter = bound.is_tighter_than(Bound { clock: bound.clock, ..new });
-            bound.offset = core::hint::select_unpredictable(is_tighter, bound.offset, new.offset);
+            bound.tighten(new);
         }
     }
 }

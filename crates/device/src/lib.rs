@@ -32,7 +32,7 @@ pub use command_keys::{CommandKeys, Withdrawn};
 pub use device::{Chores, Contacts, Device, LONGEST_FRAME, PlainWake, Provision, Reported};
 pub use fallback::{Fallback, Lane};
 pub use host::{Event, Host, NewKeys, Path};
-pub use orders::{Cohort, Column, Ignored, Order};
+pub use orders::{Ignored, Order};
 pub use port_watch::PortWatch;
 pub use series::Series;
 pub use stop::Stop;

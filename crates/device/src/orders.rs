@@ -1,13 +1,12 @@
 //! Which commands a device obeys, how far, and for how long. `docs/concepts/safety.md` has the argument.
 
-mod cohort;
+mod series;
 
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Summons,
     Switch, drift,
 };
 
-pub use self::cohort::{Cohort, Column};
 use crate::clocks::Clocks;
 use crate::tickets::{Kept, Stub, Tickets, Watts};
 use crate::{DeviceTime, Stop, Terms};
@@ -70,8 +69,15 @@ impl Order {
     #[inline(always)]
     fn update_activation(&mut self) {
         let asked = if self.is_overruled { self.activations[1] } else { self.activations[0] };
+        self.activation = self.counted_part_of(asked);
+    }
+
+    /// What this device gives of the activation that its feeder is asked.
+    #[inline(always)]
+    fn counted_part_of(&self, asked: i16) -> i16 {
         let share = if asked < 0 { self.shares[1] } else { self.shares[0] };
-        self.activation = if self.acts { counted_part(asked, share) } else { 0 };
+        let activation = i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION);
+        if self.acts { activation as i16 } else { 0 }
     }
 
     /// The device's, while this is in force.
@@ -374,12 +380,6 @@ impl Orders {
         }
         self.order.update_activation();
     }
-}
-
-/// What a device gives of an activation, if so many thousandths of its headroom are counted.
-#[inline(always)]
-fn counted_part(asked: i16, share: u16) -> i16 {
-    (i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION)) as i16
 }
 
 /// For how long after its signing a command holds.

@@ -56,6 +56,12 @@ impl<'a> Terms<'a> {
         (place < self.taught.1).then_some(&self.taught.0[place])
     }
 
+    /// All of [`Self::taught`], for a command that has them all.
+    #[inline(always)]
+    pub(crate) fn all_taught(&self) -> &[Anchor; TAUGHT] {
+        &self.taught.0
+    }
+
     /// What the clock of a device's bound read when the command was signed. No clock has the number 0.
     #[inline(always)]
     pub(crate) fn issued(&self, place: usize, clock: u64) -> Option<Mono> {

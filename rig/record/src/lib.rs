@@ -19,7 +19,7 @@ pub use file::{Error, Table, TableWriter, read_table, write_table};
 pub use law::Law;
 pub use load::{Part, Record};
 pub use numbers::Numbers;
-pub use recorder::{Acking, Listing, Obeyed, Recorder, Sample, Settling, Setup, Taken, Truth, Turn, Watched};
+pub use recorder::{Acking, Listing, Obeyed, Recorder, Sample, Settling, Setup, Taken, Truth, Watched};
 pub use run::{Cluster, CoreGroup, Crash, Demands, Direction, Fault, Feeder, Host, Process, Run, VERSION};
 pub use tally::{Entry, Tally, is_traced, trace_one_in};
 

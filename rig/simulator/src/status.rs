@@ -133,8 +133,9 @@ impl Edge {
         }
     }
 
-    /// Whether any shift of a region's activation within these two is an answer.
-    pub fn has_answer_within(&self, region: u16, [least, most]: [i16; 2]) -> bool {
+    /// Whether any shift between two of a region's `activations` is an answer.
+    pub fn has_answer_within(&self, region: u16, activations: &std::ops::RangeInclusive<i16>) -> bool {
+        let (least, most) = (*activations.start(), *activations.end());
         self.is_answer(region, least, most) || self.is_answer(region, most, least)
     }
 

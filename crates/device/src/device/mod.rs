@@ -25,7 +25,7 @@ use crate::greeter::Greeter;
 use crate::holding::Holding;
 use crate::orders::{Orders, Standing, Switched};
 use crate::schedule::Schedule;
-use crate::{Backlog, Cohort, DeviceTime, Event, Held, Host, Ignored, Order, Path, Series, Stop, Terms};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Series, Stop, Terms};
 
 /// Where no later reading can show that one was lost, it is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
@@ -403,20 +403,27 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    /// Takes a lane of a cohort, if it follows an order at `start` and the series has no news for it but what it asks. The host
-    /// must do nothing else with the device until that [leaves](Self::leave).
+    /// [`Self::receive_command`] for commands of a series, in the order in which the device has `heard` them. It applies
+    /// them while it follows an order, up to the first that needs more than dating. That one is left to the host.
+    ///
+    /// `on_applied` gets the [`Order::activation`] of each. None is overruled, and none gives the device cause to greet.
     #[inline(always)]
-    pub fn enter(&self, cohort: &mut Cohort<'_>, lane: usize, start: DeviceTime) -> bool {
-        self.orders.enter(cohort, lane, start, self.may_be_active_in(cohort.series)).is_some()
+    pub fn receive_series<T>(
+        &mut self,
+        series: &Series<'_>,
+        heard: &[T],
+        place_and_time: impl Fn(&T) -> (usize, DeviceTime),
+        on_applied: impl FnMut(&T, i16),
+    ) {
+        let needed_relays = if self.may_be_active_in(series) { 0b11 } else { 0 };
+        if let Some(now) =
+            self.orders.apply_series((series, needed_relays), heard, place_and_time, on_applied)
+        {
+            self.last_command = now;
+        }
     }
 
-    /// Says whether it has applied any command in the cohort. It is then as if it had [received](Self::receive_command) those.
-    #[inline(always)]
-    pub fn leave(&mut self, cohort: &Cohort<'_>, lane: usize, start: DeviceTime) -> bool {
-        self.orders.leave(cohort, lane, start).map(|now| self.last_command = now).is_some()
-    }
-
-    /// Whether [`Self::turns_to_relays`] may hold after a command that it applies in a cohort by `until`.
+    /// Whether [`Self::turns_to_relays`] may hold after a command that [`Self::receive_series`] applies by `until`.
     #[inline(always)]
     pub fn may_turn_to_relays(&self, series: &Series<'_>, until: DeviceTime) -> bool {
         self.may_be_active_in(series) || until >= self.greet_at

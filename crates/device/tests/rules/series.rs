@@ -62,19 +62,16 @@ fn give(
     while next < commands.len() {
         if let Some(mut series) = Series::begin(&terms[next], SEAT.feeder).filter(|_| in_series) {
             let len = 1 + terms[next + 1..].iter().take_while(|terms| series.push(terms)).count();
-            let (mut cohort, lane) = (Cohort::new(&series), next);
-            let start = DeviceTime(commands[next].1.0 - 777 * lane as u64);
-            bench.device.enter(&mut cohort, lane, start);
-            for (place, (_, at)) in commands[next..next + len].iter().enumerate() {
-                let mut times_us = [Cohort::NEVER; _];
-                times_us[lane] = (at.0 - start.0) as i32;
-                let activation = cohort.hear(place, &mut times_us)[lane];
-                if times_us[lane] != Cohort::NEVER {
+            let heard = Vec::from_iter((0..len).map(|place| (place, commands[next + place].1)));
+            bench.device.receive_series(
+                &series,
+                &heard,
+                |&it| it,
+                |_, activation| {
                     outcome.activations.push(Some(activation));
                     (next, count) = (next + 1, count + 1);
-                }
-            }
-            bench.device.leave(&cohort, lane, start);
+                },
+            );
         }
         let Some((bytes, at)) = commands.get(next) else { break };
         (bench.now, next) = (*at, next + 1);

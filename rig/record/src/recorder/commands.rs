@@ -1,7 +1,5 @@
 //! Follows which command each device is on: every distinct command, the shifts between them, and reversions.
 
-use std::ops::RangeInclusive;
-
 use nordlicht_wire::{CommandHead, FeederId, RegionId};
 use rustc_hash::FxHashMap;
 
@@ -13,7 +11,7 @@ const SHIFT_STEP: Micros = 4 * MILLISECOND;
 /// A command counts the shifts of so many steps itself, which is longer than a renewal takes.
 const MOST_STEPS: usize = 128;
 const REVERSION_STEP: Micros = 10 * MILLISECOND;
-pub const NONE: u32 = u32::MAX;
+const NONE: u32 = u32::MAX;
 
 /// One device's commands, as indices into the rows.
 #[derive(Clone, Copy)]
@@ -32,17 +30,6 @@ impl Default for Obedience {
 }
 
 impl Obedience {
-    /// The row of the command that it follows, if it has applied no higher one. Otherwise [`NONE`].
-    #[inline(always)]
-    pub fn highest_followed(&self) -> u32 {
-        if self.following && self.last == self.highest { self.last } else { NONE }
-    }
-
-    #[inline(always)]
-    pub fn following_highest(row: u32, order: i16) -> Self {
-        Self { last: row, highest: row, order, following: true }
-    }
-
     /// [`Commands::followed`], for a loop that has the rows at hand.
     #[inline(always)]
     pub fn followed(&self, rows: &mut [Row], now: Micros) {
@@ -55,8 +42,8 @@ impl Obedience {
 /// A command that devices may apply.
 #[derive(Clone, Copy, Default)]
 pub struct Listing {
-    pub(super) row: u32,
-    pub response: i16,
+    row: u32,
+    pub(super) response: i16,
 }
 
 pub struct Row {
@@ -70,36 +57,23 @@ pub struct Row {
 type Shifts = FxHashMap<(u64, RegionId, Option<i16>), i64>;
 
 impl Row {
-    /// So many devices have applied it, between these two times.
-    #[inline(always)]
-    fn applied(&mut self, devices: u32, first: Micros, last: Micros) {
-        let command = &mut self.command;
-        command.applied += u64::from(devices);
-        command.first_applied_us = command.first_applied_us.min(first);
-        command.last_applied_us = command.last_applied_us.max(last);
-        command.last_followed_us = command.last_followed_us.max(last);
-    }
-
-    /// `None` if the row doesn't count all of these steps itself.
-    #[inline(always)]
-    fn changes_in(&mut self, steps: &RangeInclusive<u64>) -> Option<&mut [i32]> {
-        let (first, last) = (
-            steps.start().checked_sub(self.first_step)? as usize,
-            steps.end().checked_sub(self.first_step)? as usize,
-        );
-        if last >= self.changes.len() && last < MOST_STEPS {
-            std::hint::cold_path();
-            self.changes.resize((last + 1).next_multiple_of(32), 0);
-        }
-        self.changes.get_mut(first..=last).filter(|changes| !changes.is_empty())
-    }
-
     #[inline(always)]
     fn shift(&mut self, step: u64, change: i32, others: &mut Shifts) {
-        let Command { region, activation, .. } = self.command;
-        match self.changes_in(&(step..=step)) {
-            Some(changes) => changes[0] += change,
-            None => *others.entry((step, region, Some(activation))).or_default() += i64::from(change),
+        match self.changes.get_mut(step.wrapping_sub(self.first_step) as usize) {
+            Some(sum) => *sum += change,
+            None => self.shift_beyond(step, change, others),
+        }
+    }
+
+    #[cold]
+    fn shift_beyond(&mut self, step: u64, change: i32, others: &mut Shifts) {
+        let place = step.wrapping_sub(self.first_step) as usize;
+        if place < MOST_STEPS {
+            self.changes.resize((place + 1).next_multiple_of(32), 0);
+            self.changes[place] += change;
+        } else {
+            *others.entry((step, self.command.region, Some(self.command.activation))).or_default() +=
+                i64::from(change);
         }
     }
 }
@@ -166,70 +140,47 @@ impl Commands {
         self.release(watch, now);
     }
 
+    /// A device has applied these commands, one after another. Before each but the first, it was following the last.
     #[inline(always)]
-    pub fn applied(
-        &mut self,
-        watch: &mut Watch,
-        Obeyed { command: Listing { row: index, .. }, now_us, order }: Obeyed,
-    ) {
-        let (now, timed) = (now_us as Micros, i32::from(watch.timed()));
-        if watch.obedience.following {
-            self.rows[watch.obedience.last as usize].shift(step_of(now), -timed, &mut self.shifts);
-        } else {
-            self.count(watch, now, (-timed).into());
+    pub fn applied(&mut self, watch: &mut Watch, was_following: bool, all: &[Obeyed]) {
+        let (Some(first), Some(newest)) = (all.first(), all.last()) else { return };
+        let timed = i32::from(watch.timed());
+        let mut followed = watch.obedience.last;
+        if !watch.obedience.following {
+            std::hint::cold_path();
+            self.count(watch, first.now_us as Micros, (-timed).into());
+            if was_following {
+                self.followed(watch, first.now_us as Micros);
+            }
+            followed = NONE;
         }
-        let rises = self.rises(watch.obedience.highest, index);
-        let row = &mut self.rows[index as usize];
-        row.shift(step_of(now), timed, &mut self.shifts);
-        row.applied(1, now, now);
-        row.command.out_of_order += u64::from(!rises);
-        let highest = if rises { index } else { watch.obedience.highest };
-        watch.obedience = Obedience { last: index, highest, order, following: true };
-    }
-
-    #[inline(always)]
-    fn rises(&self, from: u32, to: u32) -> bool {
-        let fence = |row: u32| self.rows.get(row as usize).map(|row| (row.command.epoch, row.command.seq));
-        fence(to) > fence(from)
-    }
-
-    /// Timed devices that followed their highest command, in the row `from`, have applied another: those whose times since
-    /// `start` are not negative. False if they must be counted one by one.
-    #[inline(always)]
-    pub fn moved<const N: usize>(
-        &mut self,
-        from: u32,
-        to: Listing,
-        start: Micros,
-        after_us: &[i32; N],
-    ) -> bool {
-        let first_us = after_us.iter().fold(u32::MAX, |first_us, &us| first_us.min(us as u32));
-        let last_us = after_us.iter().fold(0, |last_us, &us| last_us.max(us));
-        let (first, last) = (start + Micros::from(first_us), start + Micros::from(last_us));
-        let (steps, rises) = (step_of(first)..=step_of(last), self.rises(from, to.row));
-        let Ok([left, row]) = self.rows.get_disjoint_mut([from as usize, to.row as usize]) else {
-            return false;
-        };
-        let (true, Some(losses), Some(gains)) = (rises, left.changes_in(&steps), row.changes_in(&steps))
-        else {
-            return false;
-        };
-        // Each of the other lanes counts in a place of its own beyond the steps, so that none waits for another's sum.
-        const { assert!(MOST_STEPS + N <= 256) };
-        let (first_step_us, mut places) = (first_us.wrapping_sub((first % SHIFT_STEP) as u32), [0; N]);
-        for (lane, (place, &us)) in places.iter_mut().zip(after_us).enumerate() {
-            let step = (us as u32).wrapping_sub(first_step_us) / SHIFT_STEP as u32;
-            *place = std::hint::select_unpredictable(us >= 0, step as u8, (MOST_STEPS + lane) as u8);
+        let (rows, mut highest) = (&mut self.rows[..], watch.obedience.highest);
+        let mut fence = rows.get(highest as usize).map(|row| (row.command.epoch, row.command.seq));
+        for &Obeyed { command: Listing { row: index, .. }, now_us, .. } in all {
+            let (now, step) = (now_us as Micros, step_of(now_us as Micros));
+            if let Some(left) = rows.get_mut(followed as usize) {
+                left.command.last_followed_us = left.command.last_followed_us.max(now);
+                left.shift(step, -timed, &mut self.shifts);
+            }
+            let row = &mut rows[index as usize];
+            row.shift(step, timed, &mut self.shifts);
+            let command = &mut row.command;
+            command.applied += 1;
+            if now < command.first_applied_us || now > command.last_applied_us {
+                std::hint::cold_path();
+                command.first_applied_us = command.first_applied_us.min(now);
+                command.last_applied_us = command.last_applied_us.max(now);
+                command.last_followed_us = command.last_followed_us.max(now);
+            }
+            if Some((command.epoch, command.seq)) > fence {
+                (fence, highest) = (Some((command.epoch, command.seq)), index);
+            } else {
+                std::hint::cold_path();
+                command.out_of_order += 1;
+            }
+            followed = index;
         }
-        let (mut counts, mut devices) = ([0u8; 256], 0);
-        places.into_iter().for_each(|place| counts[usize::from(place)] += 1);
-        for ((loss, gain), &count) in losses.iter_mut().zip(gains).zip(&counts) {
-            (*loss, *gain, devices) =
-                (*loss - i32::from(count), *gain + i32::from(count), devices + u32::from(count));
-        }
-        left.command.last_followed_us = left.command.last_followed_us.max(last);
-        row.applied(devices, first, last);
-        true
+        watch.obedience = Obedience { last: followed, highest, order: newest.order, following: true };
     }
 
     pub fn list(&mut self, region: RegionId, head: &CommandHead, received: Micros) -> Listing {

@@ -20,7 +20,7 @@ use std::path::Path;
 
 use nordlicht_wire::{FeederId, RegionId, Seat};
 
-pub use self::applying::{Obeyed, Turn};
+pub use self::applying::Obeyed;
 pub use self::commands::Listing;
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;

@@ -107,24 +107,40 @@ impl WrongWays {
         self.trace(device);
     }
 
-    /// Stands for any calls of [`Self::acts`] with `orders` in a range, the last of them at `at`, if it returns true.
+    /// [`Self::acts`] for each of a device's `orders` that differs from the one before it.
     #[inline(always)]
-    pub fn acts_within(&mut self, device: usize, orders: [i16; 2], at: Micros, last: i16) -> bool {
+    pub fn acts_all(&mut self, device: usize, orders: impl Iterator<Item = (Micros, i16)> + Clone) {
         let acting = &mut self.devices[device];
-        let (zone, since, at) = (&self.zones[usize::from(acting.zone)], acting.since, at.max(acting.since));
-        // Bounds that allow two orders allow all between them.
-        let (least, most) = (orders[0].min(acting.order), orders[1].max(acting.order));
-        let is_right = acting.wrong_from == RIGHT
-            && !acting.traced
-            && at <= self.end
-            && -FULL_ACTIVATION <= least
-            && most <= FULL_ACTIVATION
-            && zone.has_allowed(least, since, at)
-            && zone.has_allowed(most, since, at);
-        if is_right {
-            (acting.since, acting.order) = (at, last);
+        let (mut changed, mut last, mut least, mut most) =
+            (acting.since, acting.order, acting.order, acting.order);
+        for (at, order) in orders.clone() {
+            changed = std::hint::select_unpredictable(order == last, changed, changed.max(at));
+            (last, least, most) = (order, least.min(order), most.max(order));
         }
-        is_right
+        // In a drift, nearly all devices are right throughout. Bounds that allow two orders allow all between them.
+        let zone = &self.zones[usize::from(acting.zone)];
+        let is_right = |order: i16| {
+            order.unsigned_abs() <= FULL_ACTIVATION as u16 && zone.has_allowed(order, acting.since, changed)
+        };
+        if acting.wrong_from == RIGHT
+            && !acting.traced
+            && changed <= self.end
+            && is_right(least)
+            && is_right(most)
+        {
+            (acting.since, acting.order) = (changed, last);
+        } else {
+            self.act_on_each(device, orders);
+        }
+    }
+
+    #[inline(never)]
+    fn act_on_each(&mut self, device: usize, orders: impl Iterator<Item = (Micros, i16)>) {
+        for (at, order) in orders {
+            if order != self.devices[device].order {
+                self.acts(device, at, order);
+            }
+        }
     }
 
     pub fn set_honest(&mut self, device: usize, at: Micros, honest: bool) {
@@ -211,14 +227,6 @@ mod tests {
     use super::*;
     use crate::Law;
 
-    fn tell(watch: &mut WrongWays, acts: &[(Micros, i16)]) {
-        let Some(&(at, last)) = acts.last() else { return };
-        let orders = acts.iter().fold([last; 2], |[least, most], act| [least.min(act.1), most.max(act.1)]);
-        if !watch.acts_within(0, orders, at, last) {
-            acts.iter().for_each(|&(at, order)| watch.acts(0, at, order));
-        }
-    }
-
     proptest! {
         #[test]
         fn orders_that_are_told_late_and_together_give_the_same_stretches(
@@ -237,10 +245,10 @@ mod tests {
                         None => {}
                     }
                     if pause == 0 {
-                        tell(&mut watch, &std::mem::take(&mut untold));
+                        watch.acts_all(0, std::mem::take(&mut untold).into_iter());
                     }
                 }
-                tell(&mut watch, &untold);
+                watch.acts_all(0, untold.into_iter());
                 watch.stop(0, 1000 * course.len() as Micros);
                 watch.stretches
             });

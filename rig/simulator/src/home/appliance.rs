@@ -1,9 +1,6 @@
 //! The hardware behind a device: what it draws by itself, and how it answers an activation.
 
-use std::hint::select_unpredictable;
-
 use fastrand::Rng;
-use nordlicht_device::Column;
 use nordlicht_wire::{Claim, Class, FULL_ACTIVATION, Wait};
 
 use super::WINDOW_US;
@@ -21,33 +18,14 @@ const CHARGER_LEAST_W: f32 = 4100.0;
 const CUT_PER_HZ: f32 = 0.4;
 const CUT_FROM_HZ: f32 = 50.2;
 
-const QUARTER_PER_US: [f32; 4] = [0.25 / LAG_US[0], 0.25 / LAG_US[1], 0.25 / LAG_US[2], 0.25 / LAG_US[3]];
-
 /// The share of a gap that a class leaves after some time: `exp(-time / lag)` to within 0.0003, without a call.
 #[inline(always)]
 const fn left(class: usize, elapsed_us: u64) -> f32 {
-    left_after(elapsed_us as i64 as f32 * QUARTER_PER_US[class])
-}
-
-/// The same for a time of four times `quarter` lags.
-#[inline(always)]
-const fn left_after(quarter: f32) -> f32 {
-    let quarter = quarter.min(5.0);
+    const QUARTER_PER_US: [f32; 4] = [0.25 / LAG_US[0], 0.25 / LAG_US[1], 0.25 / LAG_US[2], 0.25 / LAG_US[3]];
+    let quarter = (elapsed_us as i64 as f32 * QUARTER_PER_US[class]).min(5.0);
     let root =
         1.0 / (1.0 + quarter * (1.0 + quarter * (0.5 + quarter * (1.0 / 6.0 + quarter * (1.0 / 24.0)))));
     (root * root) * (root * root)
-}
-
-/// A response, once only the share `left` of its gap to the target is left.
-#[inline(always)]
-fn approach(response_w: f32, target_w: f32, left: f32) -> f32 {
-    let gap_w = response_w - target_w;
-    target_w + gap_w * f32::from(gap_w.abs() > LEAST_GAP_W) * left
-}
-
-#[inline(always)]
-fn target_w(activation: i16, headroom_w: u16) -> f32 {
-    -f32::from(activation) * f32::from(headroom_w) / f32::from(FULL_ACTIVATION)
 }
 
 /// The usual time between two looks at a gap is one window.
@@ -132,7 +110,7 @@ impl Appliance {
     #[inline(always)]
     fn headroom_w(&self, sheds: bool) -> u16 {
         let (headroom_w, end) =
-            select_unpredictable(sheds, (self.shed_w, Spent::Empty), (self.take_w, Spent::Full));
+            std::hint::select_unpredictable(sheds, (self.shed_w, Spent::Empty), (self.take_w, Spent::Full));
         headroom_w * u16::from(self.spent != end)
     }
 
@@ -147,7 +125,7 @@ impl Appliance {
     pub fn follow(&mut self, now_us: u64, activation: i16) {
         let headroom_w = self.headroom_w(activation > 0);
         self.idle_ms = IDLE_MS;
-        self.aim(now_us, target_w(activation, headroom_w));
+        self.aim(now_us, -f32::from(activation) * f32::from(headroom_w) / f32::from(FULL_ACTIVATION));
     }
 
     /// Keeps to the safe default of its class.
@@ -188,68 +166,9 @@ impl Appliance {
             WINDOW_US => LEFT_AFTER_WINDOW[class],
             _ => left(class, elapsed_us),
         };
-        self.response_w = approach(self.response_w, self.target_w, left);
+        let gap_w = self.response_w - self.target_w;
+        self.response_w = self.target_w + gap_w * f32::from(gap_w.abs() > LEAST_GAP_W) * left;
         self.at_us = self.at_us.max(now_us);
-    }
-}
-
-/// The appliances of a [cohort](nordlicht_device::Cohort), while they follow its activations. Times count from its start.
-#[derive(Default)]
-#[repr(align(64))]
-pub struct Followers {
-    at_us: Column<i32>,
-    quarter_per_us: Column<f32>,
-    response_w: Column<f32>,
-    target_w: Column<f32>,
-    /// To take, and to shed.
-    headroom_w: [Column<u16>; 2],
-    activations: Column<i16>,
-    has_followed: Column<bool>,
-}
-
-impl Followers {
-    /// The appliance has last been given `activation`. `None` if it was last looked at minutes from the start.
-    #[inline(always)]
-    pub fn enter(
-        &mut self,
-        lane: usize,
-        appliance: &Appliance,
-        start_us: u64,
-        activation: i16,
-    ) -> Option<()> {
-        (appliance.at_us.abs_diff(start_us) < 1 << 29).then_some(())?;
-        self.at_us[lane] = appliance.at_us.wrapping_sub(start_us) as i32;
-        self.quarter_per_us[lane] = QUARTER_PER_US[appliance.class as usize];
-        (self.response_w[lane], self.target_w[lane]) = (appliance.response_w, appliance.target_w);
-        (self.headroom_w[0][lane], self.headroom_w[1][lane]) =
-            (appliance.headroom_w(false), appliance.headroom_w(true));
-        self.activations[lane] = activation;
-        Some(())
-    }
-
-    /// [`Appliance::follow`] for each whose time is not negative, and whose activation is new.
-    #[inline(always)]
-    pub fn follow(&mut self, times_us: &Column<i32>, activations: &Column<i16>) {
-        for (lane, (&now_us, &activation)) in times_us.iter().zip(activations).enumerate() {
-            let follows = (now_us >= 0) & (activation != self.activations[lane]);
-            let (at_us, response_w, aim_w) = (self.at_us[lane], self.response_w[lane], self.target_w[lane]);
-            let left = left_after((now_us.max(at_us) - at_us) as f32 * self.quarter_per_us[lane]);
-            let headroom_w =
-                select_unpredictable(activation > 0, self.headroom_w[1][lane], self.headroom_w[0][lane]);
-            self.response_w[lane] =
-                select_unpredictable(follows, approach(response_w, aim_w, left), response_w);
-            self.target_w[lane] = select_unpredictable(follows, target_w(activation, headroom_w), aim_w);
-            self.at_us[lane] = select_unpredictable(follows, now_us.max(at_us), at_us);
-            self.activations[lane] = select_unpredictable(follows, activation, self.activations[lane]);
-            self.has_followed[lane] |= follows;
-        }
-    }
-
-    #[inline(always)]
-    pub fn leave(&self, lane: usize, appliance: &mut Appliance, start_us: u64) {
-        appliance.at_us = start_us.wrapping_add_signed(self.at_us[lane].into());
-        (appliance.response_w, appliance.target_w) = (self.response_w[lane], self.target_w[lane]);
-        appliance.idle_ms = select_unpredictable(self.has_followed[lane], IDLE_MS, appliance.idle_ms);
     }
 }
 

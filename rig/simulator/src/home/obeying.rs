@@ -1,17 +1,14 @@
 //! Gives a device a command, and passes on what it does with it to its appliance and the record.
 
-use nordlicht_device::{Cohort, Order};
+use nordlicht_device::{Order, Series};
 use nordlicht_record::Obeyed;
 use nordlicht_wire::RegionId;
 
-use super::round::{Few, Homes, Visit};
+use super::round::{Homes, Visit};
 use super::series::Batch;
 use super::visit::Hearing;
 use super::{Home, Household, World};
-use crate::network::{Commands, NO_CONCENTRATOR, Received};
-
-/// Fewer neighbours are quicker if each hears its commands one by one.
-const FEWEST_FOR_A_SERIES: usize = 3;
+use crate::network::{Commands, NO_CONCENTRATOR, Received, Stamped};
 
 /// What a home and the record need of an order, in one word: its activation, its response, and whether that is overruled.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,73 +39,39 @@ impl Acting {
     }
 }
 
-/// A shard's commands, while none is added or fanned out.
-pub struct Reader<'a> {
-    known: &'a Commands,
-    /// The last that was needed. The rounds of a sweep share it.
-    batch: Option<Batch<'a>>,
-}
-
-impl<'a> Reader<'a> {
-    #[inline(always)]
-    pub fn new(known: &'a Commands) -> Self {
-        Self { known, batch: None }
-    }
-
-    /// Gives a concentrator's `neighbours` the commands from a place on, each up to its time. Returns the place after the last given.
-    #[inline(always)]
-    fn give(
-        &mut self,
-        mut homes: Homes,
-        world: &mut World,
-        (concentrator, place): (u16, usize),
-        neighbours: &[(u32, u64)],
-    ) -> usize {
-        if neighbours.len() >= FEWEST_FOR_A_SERIES {
-            if !self.batch.as_ref().is_some_and(|batch| batch.has(concentrator, place)) {
-                self.batch = Batch::from(world, self.known, (concentrator, place), neighbours[0].0);
-            }
-            if let Some(batch) = &self.batch {
-                return batch.give(homes, world, place, neighbours);
-            }
-        }
-        let stamps = &mut world.network.stamps;
-        let command = stamps.commands(concentrator, place).next().and_then(|id| self.known.get(id));
-        let start_us = stamps.start_us(concentrator, place);
-        for (&(index, _), after_us) in
-            neighbours.iter().zip(stamps.take((concentrator, place), neighbours, start_us))
-        {
-            if let Some(command) = command.filter(|_| after_us != Cohort::NEVER) {
-                homes.at(index).hear_command(
-                    world,
-                    index,
-                    start_us.wrapping_add_signed(after_us.into()),
-                    command,
-                );
-            }
-        }
-        place + 1
-    }
-}
-
 /// Gives each visited home the commands whose [stamps](crate::network::Stamps) are not after its visit.
 #[inline(never)]
-pub(super) fn read_commands(mut homes: Homes, world: &mut World, reader: &mut Reader, mut visits: &[Visit]) {
+pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &Commands, mut visits: &[Visit]) {
     while let Some(first) = visits.first() {
         let concentrator = world.network.lines[first.index as usize].concentrator;
         // No command waits for a direct device.
         let behind =
             if concentrator == NO_CONCENTRATOR { 0..0 } else { world.network.homes_behind(concentrator) };
         let count = 1 + visits[1..].iter().take_while(|visit| behind.contains(&visit.index)).count();
-        if let Some(mut place) = world.network.stamps.next(concentrator, 0) {
-            let neighbours = Few::from_iter(visits[..count].iter().map(|visit| (visit.index, visit.at_us)));
-            loop {
-                let after = reader.give(homes.borrow(), world, (concentrator, place), &neighbours);
-                let Some(next) = world.network.stamps.next(concentrator, after) else { break };
-                place = next;
+        let (neighbours, mut place);
+        ((neighbours, visits), place) = (visits.split_at(count), 0);
+        while let Some((start, id)) = { world.network.stamps.waiting(concentrator, place).next() } {
+            let command = known.get(id);
+            let mut batch = command.and_then(|it| Batch::begin(world, (concentrator, first.index), it));
+            if let Some(batch) = &mut batch {
+                batch.extend(world, known, start + 1);
+                batch.prefetch(world, neighbours);
+            }
+            place = start + batch.as_ref().map_or(1, Batch::len);
+            let mut taken = [Stamped::default(); Series::LONGEST];
+            for &Visit { index, at_us, .. } in neighbours {
+                let count =
+                    world.network.stamps.take((concentrator, start..place), (index, at_us), &mut taken);
+                match (&mut batch, command) {
+                    _ if count == 0 => {}
+                    (Some(batch), _) => batch.give(homes.at(index), world, index, &taken[..count]),
+                    (None, Some(command)) => {
+                        homes.at(index).hear_command(world, index, taken[0].at_us, command)
+                    }
+                    (None, None) => {}
+                }
             }
         }
-        visits = &visits[count..];
     }
 }
 
@@ -142,12 +105,7 @@ impl Home {
     /// [`read_commands`] for one home.
     #[inline(always)]
     pub fn read_commands(&mut self, world: &mut World, known: &Commands, index: u32, now_us: u64) {
-        read_commands(
-            Homes::one(self, index),
-            world,
-            &mut Reader::new(known),
-            &[Visit::new(index, now_us, 0)],
-        );
+        read_commands(Homes::one(self, index), world, known, &[Visit::new(index, now_us, 0)]);
     }
 
     /// Gives the device any command, as of `now_us`.

@@ -37,7 +37,7 @@ pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
 use self::spreading::Columns;
-pub use self::stamps::Stamps;
+pub use self::stamps::{Stamped, Stamps};
 pub use self::up::Uplinks;
 use crate::plan::Plan;
 use crate::protocol::ConcentratorFault;

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use nordlicht_device::{Cohort, Column};
 use nordlicht_runtime::prefetch_at;
 
 use super::CommandId;
@@ -62,6 +61,13 @@ impl Delivery {
         self.waiting -= 1;
         Some(self.first + Tick::from(std::mem::replace(ticks, NO_COPY)))
     }
+}
+
+/// A copy that has been taken: its command's place among those that were asked for, and its stamp.
+#[derive(Clone, Copy, Default)]
+pub struct Stamped {
+    pub place: usize,
+    pub at_us: u64,
 }
 
 pub struct Stamps {
@@ -123,51 +129,39 @@ impl Stamps {
         }
     }
 
-    /// The first place from `place` on, among a concentrator's commands, whose command waits for any device.
+    /// The commands that may wait for a concentrator's devices, oldest first, from a place among them on.
     #[inline(always)]
-    pub fn next(&self, concentrator: u16, place: usize) -> Option<usize> {
-        let deliveries = self.deliveries.get(usize::from(concentrator))?;
-        (place..deliveries.len()).find(|&place| deliveries[place].waiting > 0)
+    pub fn waiting(&self, concentrator: u16, place: usize) -> impl Iterator<Item = (usize, CommandId)> {
+        let deliveries = self.deliveries.get(usize::from(concentrator)).into_iter().flatten();
+        deliveries
+            .enumerate()
+            .skip(place)
+            .skip_while(|(_, it)| it.waiting == 0)
+            .map(|(place, it)| (place, it.id))
     }
 
-    /// The commands from a place on, oldest first.
+    /// For the commands in up to `N` of those `places`: takes a home's copies whose stamps are not after `until_us`. Lists them
+    /// in `taken`, and returns their number. The home must be behind the concentrator.
     #[inline(always)]
-    pub fn commands(&self, concentrator: u16, place: usize) -> impl Iterator<Item = CommandId> {
-        self.deliveries[usize::from(concentrator)][place..].iter().map(|delivery| delivery.id)
-    }
-
-    /// A time shortly before the stamps of the command in a place, if it has any.
-    #[inline(always)]
-    pub fn start_us(&self, concentrator: u16, place: usize) -> u64 {
-        self.stamps_us[self.deliveries[usize::from(concentrator)][place].first as usize % TICKS]
-    }
-
-    /// For the command in a place: takes the copy of each of the concentrator's `homes`, if its stamp is not after the time that comes
-    /// with the home. Returns the stamps since `start_us`, and [`Cohort::NEVER`] for the other homes.
-    #[inline(never)]
-    pub fn take(
+    pub fn take<const N: usize>(
         &mut self,
-        (concentrator, place): (u16, usize),
-        homes: &[(u32, u64)],
-        start_us: u64,
-    ) -> Column<i32> {
-        let delivery = &mut self.deliveries[usize::from(concentrator)][place];
-        let (first, first_home, all) = (delivery.first, delivery.first_home, &mut delivery.ticks[..]);
-        let (stamped, mut taken) =
-            ((self.stamped + 1).saturating_sub(first).min(NO_COPY.into()) as u8, [Cohort::NEVER; _]);
-        for (taken, &(home, until_us)) in taken.iter_mut().zip(homes) {
-            let ticks = &mut all[home.wrapping_sub(first_home) as usize];
-            let stamp_us = self.stamps_us[(first as usize + usize::from(*ticks)) % TICKS];
-            let is_taken = (*ticks < stamped) & (stamp_us <= until_us);
-            *taken = std::hint::select_unpredictable(
-                is_taken,
-                stamp_us.wrapping_sub(start_us) as i32,
-                Cohort::NEVER,
-            );
+        (concentrator, places): (u16, Range<usize>),
+        (home, until_us): (u32, u64),
+        taken: &mut [Stamped; N],
+    ) -> usize {
+        let mut count = 0;
+        for (place, delivery) in self.deliveries[usize::from(concentrator)][places].iter_mut().enumerate() {
+            let ticks = &mut delivery.ticks[home.wrapping_sub(delivery.first_home) as usize];
+            let arrives = delivery.first + Tick::from(*ticks);
+            let at_us = self.stamps_us[arrives as usize % TICKS];
+            // That is a toss-up, so each copy is noted either way.
+            let is_taken = (*ticks != NO_COPY) & (arrives <= self.stamped) & (at_us <= until_us);
+            taken[count % N] = Stamped { place, at_us };
             *ticks = std::hint::select_unpredictable(is_taken, NO_COPY, *ticks);
+            delivery.waiting -= u32::from(is_taken);
+            count += usize::from(is_taken);
         }
-        delivery.waiting -= taken.iter().map(|&it| u32::from(it != Cohort::NEVER)).sum::<u32>();
-        taken
+        count
     }
 
     /// Takes all commands that wait for a home, oldest first, with the ticks of their arrival.
@@ -202,16 +196,10 @@ mod tests {
     }
 
     fn take(stamps: &mut Stamps, home: u32, until_us: u64) -> Vec<(CommandId, u64)> {
-        let (mut taken, mut next) = (Vec::new(), 0);
-        while let Some(place) = stamps.next(1, next) {
-            let (id, start_us) = (stamps.commands(1, place).next().unwrap(), stamps.start_us(1, place));
-            let after_us = stamps.take((1, place), &[(home, until_us)], start_us)[0];
-            taken.extend(
-                (after_us != Cohort::NEVER).then(|| (id, start_us.wrapping_add_signed(after_us.into()))),
-            );
-            next = place + 1;
-        }
-        taken
+        let (waiting, mut taken) = (Vec::from_iter(stamps.waiting(1, 0)), [Stamped::default(); 4]);
+        let first = waiting.first().map_or(0, |&(place, _)| place);
+        let count = stamps.take((1, first..first + waiting.len()), (home, until_us), &mut taken);
+        taken[..count].iter().map(|it| (waiting[it.place].1, it.at_us)).collect()
     }
 
     #[test]
@@ -228,7 +216,7 @@ mod tests {
             .into_iter()
             .for_each(|home| stamps.take_all(1, home, |tick, id| left.push((id, tick - START))));
         assert_eq!(left, [(8, 30), (7, 20), (8, 90)]);
-        assert!(stamps.next(1, 0).is_none());
+        assert_eq!(stamps.waiting(1, 0).next(), None);
     }
 
     #[test]
