@@ -27,6 +27,13 @@ impl Past {
     fn sum(&self, ms: i64) -> i64 {
         if ms < 0 { 0 } else { self.sums[ms as usize & (self.sums.len() - 1)] }
     }
+
+    /// It must hold both milliseconds.
+    #[inline(always)]
+    fn mean_hz(&self, first_ms: i64, last_ms: i64) -> f64 {
+        NOMINAL_HZ
+            + (self.sum(last_ms) - self.sum(first_ms - 1)) as f64 / (1e6 * (last_ms - first_ms + 1) as f64)
+    }
 }
 
 pub fn law(scenario: &Scenario, region: RegionId) -> Law {
@@ -137,15 +144,20 @@ impl TrueGrid {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
         let ms = stretch.first_ms + i64::from(at_us.wrapping_sub(stretch.first_us) as u32 / 1000);
         let random = meter.random(ms);
-        let (hz, mhz) = if ms >= stretch.level_from_ms && meter.kind.settling_ms() == 0 {
-            (stretch.last_hz, meter.show_with(gaussian.draw(random), stretch.last_hz))
+        let (hz, mhz) = if meter.kind.settling_ms() == 0 {
+            let hz = if ms >= stretch.level_from_ms {
+                stretch.last_hz
+            } else {
+                self.past[usize::from(stretch.zone)].mean_hz(ms, ms)
+            };
+            (hz, meter.show_with(gaussian.draw(random), hz))
         } else {
             self.measure_span(stretch.zone, ms, (kind, draws))
         };
         Shown { hz: hz as f32, mhz, random: random >> 12 }
     }
 
-    /// For a meter that averages or holds, or a frequency that has changed since.
+    /// For a meter that averages or holds.
     #[cold]
     #[inline(never)]
     fn measure_span(&mut self, zone: Zone, ms: i64, (kind, draws): (u8, Draws)) -> (f64, u16) {
@@ -175,17 +187,10 @@ impl TrueGrid {
 
     #[inline(never)]
     fn mean_hz(&mut self, zone: Zone, first_ms: i64, last_ms: i64) -> f64 {
-        NOMINAL_HZ + self.above_uhz(zone, first_ms, last_ms) as f64 / (1e6 * (last_ms - first_ms + 1) as f64)
-    }
-
-    /// Summed over the milliseconds.
-    #[inline(always)]
-    fn above_uhz(&mut self, zone: Zone, first_ms: i64, last_ms: i64) -> i64 {
         if last_ms >= self.past[usize::from(zone)].next_ms {
             self.extend(zone, last_ms);
         }
-        let past = &self.past[usize::from(zone)];
-        past.sum(last_ms) - past.sum(first_ms - 1)
+        self.past[usize::from(zone)].mean_hz(first_ms, last_ms)
     }
 
     #[inline(never)]
