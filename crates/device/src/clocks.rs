@@ -135,7 +135,8 @@ impl Clocks {
     /// Whether the taught bounds are those of a command's first clocks, in the same order.
     #[inline(always)]
     pub fn is_lined_up(&self, terms: &Terms<'_>) -> bool {
-        (0..TAUGHT).all(|place| terms.all_taught()[place].clock == self.bounds[RELAYS + place].clock)
+        let pairs = self.bounds[RELAYS..].iter().zip(terms.all_taught());
+        pairs.fold(0, |differ, (bound, anchor)| differ | bound.clock ^ anchor.clock) == 0
     }
 
     /// [`Self::date`] for a command that is [lined up](Self::is_lined_up). `None` if the command disproves a bound.

@@ -133,9 +133,9 @@ impl Edge {
         }
     }
 
-    /// Whether any shift between two of a region's `activations` is an answer.
-    pub fn has_answer_within(&self, region: u16, activations: &std::ops::RangeInclusive<i16>) -> bool {
-        let (least, most) = (*activations.start(), *activations.end());
+    /// Whether any shift of a region's activation within these two is an answer.
+    #[inline(always)]
+    pub fn has_answer_within(&self, region: u16, [least, most]: [i16; 2]) -> bool {
         self.is_answer(region, least, most) || self.is_answer(region, most, least)
     }
 

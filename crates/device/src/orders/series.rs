@@ -1,6 +1,6 @@
 //! Applies the commands of a [`Series`]. It only ever accepts: whatever is in doubt is left to [`Orders::apply`].
 
-use nordlicht_wire::{MAX_HOLD_MS, drift};
+use nordlicht_wire::MAX_HOLD_MS;
 
 use super::{Orders, end_of_hold};
 use crate::series::Member;
@@ -18,7 +18,7 @@ impl Orders {
             && order.acts == (head.classes & self.class.bit() != 0)
             && !self.must_take_switch(head)
             && self.clocks.is_lined_up(first)
-            && drift::at_least(now.0.saturating_sub(self.fenced_since.0)) >= series.most_accept_us;
+            && now.0 >= self.fenced_since.0 + 2 * series.most_accept_us;
         let latest_hold = now.plus_ms(MAX_HOLD_MS.into());
         if !(is_steady && !self.must_count && self.ticket.is_counted(first, latest_hold)) {
             return None;
@@ -59,10 +59,12 @@ impl Orders {
             };
             let Some(age_us) = dated.age_us.filter(|&age_us| age_us < head.accept_us.into()) else { break };
             self.clocks.learn_lined_up(now, terms, age_us);
-            (seq, last) = (head.fence.seq, Some((terms, now, age_us, dated.relays)));
+            (seq, last) = (head.fence.seq, Some((one, age_us, dated.relays)));
             on_applied(one, self.order.counted_part_of(activation));
         }
-        let (terms, now, age_us, relays) = last?;
+        let (one, age_us, relays) = last?;
+        let (place, now) = place_and_time(one);
+        let terms = series.member(place).terms;
         let hold_until =
             end_of_hold(&terms.command.head, now, age_us).expect("it holds for longer than it is accepted");
         self.unnamed_relays = !relays & 0b11;

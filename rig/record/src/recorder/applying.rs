@@ -44,7 +44,7 @@ impl Recorder {
     }
 
     /// [`Self::applied`] for each, for a device that has followed a command throughout.
-    #[inline(always)]
+    #[inline(never)]
     pub fn applied_all(&mut self, device: usize, all: &[Obeyed]) {
         let watch = &mut self.watches[device];
         if watch.traced || self.steps.may_owe(watch) {
@@ -55,11 +55,15 @@ impl Recorder {
         }
     }
 
-    /// [`Self::acts`] for each command that changes the response that a device acts on. The device has overruled none.
+    /// [`Self::acts`] for each command that changes the response that a device acts on. The device has overruled none,
+    /// and all lie between the two `responses`.
     #[inline(always)]
-    pub fn acts_on_all(&mut self, device: usize, all: &[Obeyed]) {
-        self.wrong_ways
-            .acts_all(device, all.iter().map(|obeyed| (obeyed.now_us as Micros, obeyed.response())));
+    pub fn acts_on_all(&mut self, device: usize, responses: [i16; 2], all: &[Obeyed]) {
+        self.wrong_ways.acts_all(
+            device,
+            responses,
+            all.iter().map(|obeyed| (obeyed.now_us as Micros, obeyed.response())),
+        );
     }
 }
 

@@ -46,6 +46,15 @@ pub struct Listing {
     pub(super) response: i16,
 }
 
+impl Listing {
+    /// For a simulator that keeps no record.
+    pub fn unrecorded(head: &CommandHead) -> Self {
+        Self { row: NONE, response: head.response }
+    }
+}
+
+/// A size that is a power of two is quicker to index.
+#[repr(align(128))]
 pub struct Row {
     command: Command,
     /// By step of [`SHIFT_STEP`] from `first_step` on: how many timed devices came to the command, less those that left it.
@@ -57,6 +66,11 @@ pub struct Row {
 type Shifts = FxHashMap<(u64, RegionId, Option<i16>), i64>;
 
 impl Row {
+    #[inline(always)]
+    fn fence(&self) -> u128 {
+        u128::from(self.command.epoch) << 64 | u128::from(self.command.seq)
+    }
+
     #[inline(always)]
     fn shift(&mut self, step: u64, change: i32, others: &mut Shifts) {
         match self.changes.get_mut(step.wrapping_sub(self.first_step) as usize) {
@@ -155,7 +169,7 @@ impl Commands {
             followed = NONE;
         }
         let (rows, mut highest) = (&mut self.rows[..], watch.obedience.highest);
-        let mut fence = rows.get(highest as usize).map(|row| (row.command.epoch, row.command.seq));
+        let mut fence = rows.get(highest as usize).map_or(0, Row::fence);
         for &Obeyed { command: Listing { row: index, .. }, now_us, .. } in all {
             let (now, step) = (now_us as Micros, step_of(now_us as Micros));
             if let Some(left) = rows.get_mut(followed as usize) {
@@ -172,11 +186,11 @@ impl Commands {
                 command.last_applied_us = command.last_applied_us.max(now);
                 command.last_followed_us = command.last_followed_us.max(now);
             }
-            if Some((command.epoch, command.seq)) > fence {
-                (fence, highest) = (Some((command.epoch, command.seq)), index);
+            if row.fence() > fence || highest == NONE {
+                (fence, highest) = (row.fence(), index);
             } else {
                 std::hint::cold_path();
-                command.out_of_order += 1;
+                row.command.out_of_order += 1;
             }
             followed = index;
         }

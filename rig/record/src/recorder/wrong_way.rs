@@ -37,14 +37,13 @@ impl Zone {
     /// If so, the order was right from `since` until `now`.
     #[inline(always)]
     fn has_allowed(&self, order: i16, since: Micros, now: Micros) -> bool {
-        let right = &self.right[rank(order)];
-        right.start <= since && now <= right.end
+        self.right.get(rank(order)).is_some_and(|right| right.start <= since && now <= right.end)
     }
 }
 
 #[inline(always)]
 fn rank(order: i16) -> usize {
-    (order + FULL_ACTIVATION) as usize
+    order.wrapping_add(FULL_ACTIVATION) as usize
 }
 
 pub struct WrongWays {
@@ -107,26 +106,32 @@ impl WrongWays {
         self.trace(device);
     }
 
-    /// [`Self::acts`] for each of a device's `orders` that differs from the one before it.
+    /// [`Self::acts`] for each of a device's `orders` that differs from the one before it. They are in the order of their times,
+    /// and lie between `least` and `most`.
     #[inline(always)]
-    pub fn acts_all(&mut self, device: usize, orders: impl Iterator<Item = (Micros, i16)> + Clone) {
-        let acting = &mut self.devices[device];
-        let (mut changed, mut last, mut least, mut most) =
-            (acting.since, acting.order, acting.order, acting.order);
-        for (at, order) in orders.clone() {
-            changed = std::hint::select_unpredictable(order == last, changed, changed.max(at));
-            (last, least, most) = (order, least.min(order), most.max(order));
+    pub fn acts_all(
+        &mut self,
+        device: usize,
+        [least, most]: [i16; 2],
+        orders: impl DoubleEndedIterator<Item = (Micros, i16)> + Clone,
+    ) {
+        let (acting, mut newest_first) = (&mut self.devices[device], orders.clone().rev());
+        let Some((mut changed, last)) = newest_first.next() else { return };
+        let is_new = newest_first.any(|(at, order)| {
+            changed = if order == last { at } else { changed };
+            order != last
+        });
+        if !is_new && last == acting.order {
+            return;
         }
         // In a drift, nearly all devices are right throughout. Bounds that allow two orders allow all between them.
-        let zone = &self.zones[usize::from(acting.zone)];
-        let is_right = |order: i16| {
-            order.unsigned_abs() <= FULL_ACTIVATION as u16 && zone.has_allowed(order, acting.since, changed)
-        };
+        let (zone, since, changed) =
+            (&self.zones[usize::from(acting.zone)], acting.since, changed.max(acting.since));
         if acting.wrong_from == RIGHT
             && !acting.traced
             && changed <= self.end
-            && is_right(least)
-            && is_right(most)
+            && zone.has_allowed(least.min(acting.order), since, changed)
+            && zone.has_allowed(most.max(acting.order), since, changed)
         {
             (acting.since, acting.order) = (changed, last);
         } else {
@@ -227,6 +232,12 @@ mod tests {
     use super::*;
     use crate::Law;
 
+    fn tell(watch: &mut WrongWays, acts: &[(Micros, i16)]) {
+        let orders =
+            acts.iter().fold([i16::MAX, i16::MIN], |[least, most], act| [least.min(act.1), most.max(act.1)]);
+        watch.acts_all(0, orders, acts.iter().copied());
+    }
+
     proptest! {
         #[test]
         fn orders_that_are_told_late_and_together_give_the_same_stretches(
@@ -245,10 +256,10 @@ mod tests {
                         None => {}
                     }
                     if pause == 0 {
-                        watch.acts_all(0, std::mem::take(&mut untold).into_iter());
+                        tell(&mut watch, &std::mem::take(&mut untold));
                     }
                 }
-                watch.acts_all(0, untold.into_iter());
+                tell(&mut watch, &untold);
                 watch.stop(0, 1000 * course.len() as Micros);
                 watch.stretches
             });

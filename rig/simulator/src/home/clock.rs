@@ -24,6 +24,7 @@ impl Clock {
         Self { offset_us: reading.0.wrapping_sub(unset.read(now_us).0), ..unset }
     }
 
+    #[inline(always)]
     pub fn drift_ppm(self) -> i32 {
         self.drift_ppm
     }

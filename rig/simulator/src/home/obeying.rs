@@ -1,6 +1,6 @@
 //! Gives a device a command, and passes on what it does with it to its appliance and the record.
 
-use nordlicht_device::{Order, Series};
+use nordlicht_device::Order;
 use nordlicht_record::Obeyed;
 use nordlicht_wire::RegionId;
 
@@ -39,38 +39,61 @@ impl Acting {
     }
 }
 
+/// A shard's commands, while none is added or fanned out.
+pub struct Reader<'a> {
+    known: &'a Commands,
+    /// The last that was needed. The rounds of a sweep share it.
+    batch: Option<Batch<'a>>,
+}
+
+impl<'a> Reader<'a> {
+    #[inline(always)]
+    pub fn new(known: &'a Commands) -> Self {
+        Self { known, batch: None }
+    }
+
+    /// Gives a concentrator's `neighbours` some commands from a place on. Returns the place after the last of those.
+    #[inline(always)]
+    fn give(
+        &mut self,
+        mut homes: Homes,
+        world: &mut World,
+        (concentrator, place): (u16, usize),
+        neighbours: &[Visit],
+    ) -> usize {
+        if !self.batch.as_ref().is_some_and(|batch| batch.has(concentrator, place)) {
+            self.batch = Batch::from(world, self.known, (concentrator, place), neighbours[0].index);
+        }
+        if let Some(batch) = &self.batch {
+            return batch.give(homes, world, neighbours);
+        }
+        let command =
+            world.network.stamps.commands(concentrator, place).next().and_then(|id| self.known.get(id));
+        for &Visit { index, at_us, .. } in neighbours {
+            let mut taken = [Stamped::default()];
+            let count =
+                world.network.stamps.take((concentrator, place..place + 1), (index, at_us), &mut taken);
+            if let Some(command) = command.filter(|_| count > 0) {
+                homes.at(index).hear_command(world, index, taken[0].at_us, command);
+            }
+        }
+        place + 1
+    }
+}
+
 /// Gives each visited home the commands whose [stamps](crate::network::Stamps) are not after its visit.
 #[inline(never)]
-pub(super) fn read_commands(mut homes: Homes, world: &mut World, known: &Commands, mut visits: &[Visit]) {
+pub(super) fn read_commands(mut homes: Homes, world: &mut World, reader: &mut Reader, mut visits: &[Visit]) {
     while let Some(first) = visits.first() {
         let concentrator = world.network.lines[first.index as usize].concentrator;
         // No command waits for a direct device.
         let behind =
             if concentrator == NO_CONCENTRATOR { 0..0 } else { world.network.homes_behind(concentrator) };
         let count = 1 + visits[1..].iter().take_while(|visit| behind.contains(&visit.index)).count();
-        let (neighbours, mut place);
-        ((neighbours, visits), place) = (visits.split_at(count), 0);
-        while let Some((start, id)) = { world.network.stamps.waiting(concentrator, place).next() } {
-            let command = known.get(id);
-            let mut batch = command.and_then(|it| Batch::begin(world, (concentrator, first.index), it));
-            if let Some(batch) = &mut batch {
-                batch.extend(world, known, start + 1);
-                batch.prefetch(world, neighbours);
-            }
-            place = start + batch.as_ref().map_or(1, Batch::len);
-            let mut taken = [Stamped::default(); Series::LONGEST];
-            for &Visit { index, at_us, .. } in neighbours {
-                let count =
-                    world.network.stamps.take((concentrator, start..place), (index, at_us), &mut taken);
-                match (&mut batch, command) {
-                    _ if count == 0 => {}
-                    (Some(batch), _) => batch.give(homes.at(index), world, index, &taken[..count]),
-                    (None, Some(command)) => {
-                        homes.at(index).hear_command(world, index, taken[0].at_us, command)
-                    }
-                    (None, None) => {}
-                }
-            }
+        let (neighbours, mut after);
+        ((neighbours, visits), after) = (visits.split_at(count), 0);
+        while let Some(place) = world.network.stamps.next(concentrator, after) {
+            after = reader.give(homes.borrow(), world, (concentrator, place), neighbours);
         }
     }
 }
@@ -105,7 +128,12 @@ impl Home {
     /// [`read_commands`] for one home.
     #[inline(always)]
     pub fn read_commands(&mut self, world: &mut World, known: &Commands, index: u32, now_us: u64) {
-        read_commands(Homes::one(self, index), world, known, &[Visit::new(index, now_us, 0)]);
+        read_commands(
+            Homes::one(self, index),
+            world,
+            &mut Reader::new(known),
+            &[Visit::new(index, now_us, 0)],
+        );
     }
 
     /// Gives the device any command, as of `now_us`.

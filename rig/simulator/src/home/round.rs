@@ -10,8 +10,9 @@ use arrayvec::ArrayVec;
 use nordlicht_record::Recorder;
 use nordlicht_runtime::{prefetch_at, prefetch_bytes};
 
+use super::obeying::Reader;
 use super::{Home, World, acks, obeying, reporting};
-use crate::network::{Commands, Line};
+use crate::network::Line;
 use crate::wheel::{TICK_US, tick_after};
 
 /// The homes of a round fit the first-level cache.
@@ -117,8 +118,8 @@ pub struct Behind {
 
 impl Round<'_> {
     /// No home may have two of the `visits`.
-    pub fn play(mut self, homes: &mut Homes, world: &mut World, known: &Commands, visits: &[Visit]) {
-        obeying::read_commands(homes.borrow(), world, known, visits);
+    pub fn play(mut self, homes: &mut Homes, world: &mut World, reader: &mut Reader, visits: &[Visit]) {
+        obeying::read_commands(homes.borrow(), world, reader, visits);
         acks::read(homes.borrow(), world, visits);
         reporting::report(homes.borrow(), world, visits, &mut self);
     }

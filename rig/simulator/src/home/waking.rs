@@ -4,6 +4,7 @@
 //! [nap](crate::network::Naps). The device gets each as of its own time, and in their order. So whatever gives a
 //! device a frame, or looks at it, first has it catch up.
 
+use super::obeying::Reader;
 use super::round::{Behind, Few, Homes, ROUND, Round, Visit};
 use super::{Home, Household, World, acks, obeying};
 use crate::clock::true_monotonic_us;
@@ -38,7 +39,7 @@ pub fn hear_alarms(
         }
         // One that naps from now on is left to its sweep.
         let (next, behind) = (&indices(alarms.get(end..).unwrap_or_default()), &mut Behind::default());
-        Round { now_us, next, behind }.play(&mut homes, world, known, &visits);
+        Round { now_us, next, behind }.play(&mut homes, world, &mut Reader::new(known), &visits);
     }
 }
 
@@ -53,6 +54,7 @@ pub fn end_naps(
     (now_us, late_us): (u64, u64),
 ) {
     let (mut homes, mut behind) = (Homes::all(homes), Behind::default());
+    let reader = &mut Reader::new(known);
     fetch_first(&mut homes, world, &napping[..napping.len().min(ROUND)]);
     napping.iter().take(ROUND).for_each(|&index| world.network.fetch_letter(index));
     let (mut napping, mut again) = (napping, Vec::new());
@@ -63,7 +65,7 @@ pub fn end_naps(
             visits.push(Visit::after_nap(index, due_us, (now_us, late_us)));
         });
         let next = &rest[..rest.len().min(ROUND)];
-        Round { now_us, next, behind: &mut behind }.play(&mut homes, world, known, &visits);
+        Round { now_us, next, behind: &mut behind }.play(&mut homes, world, reader, &visits);
         napping = rest;
         if napping.is_empty() {
             again = std::mem::take(&mut behind.all);
@@ -115,7 +117,7 @@ fn catch_up(mut homes: Homes, world: &mut World, known: &Commands, indices: &[u3
     indices.iter().for_each(|&index| world.network.fetch_letter(index));
     take_due_samples(homes.borrow(), world, known, indices, (now_us, 0));
     let visits = Few::from_iter(indices.iter().map(|&index| Visit::new(index, now_us, 0)));
-    obeying::read_commands(homes.borrow(), world, known, &visits);
+    obeying::read_commands(homes.borrow(), world, &mut Reader::new(known), &visits);
     acks::read(homes, world, &visits);
 }
 
@@ -138,7 +140,12 @@ fn take_due_samples(
         if visits.is_empty() {
             break;
         }
-        Round { now_us, next: &[], behind: &mut Behind::default() }.play(&mut homes, world, known, &visits);
+        Round { now_us, next: &[], behind: &mut Behind::default() }.play(
+            &mut homes,
+            world,
+            &mut Reader::new(known),
+            &visits,
+        );
     }
 }
 

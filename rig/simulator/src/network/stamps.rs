@@ -129,15 +129,17 @@ impl Stamps {
         }
     }
 
-    /// The commands that may wait for a concentrator's devices, oldest first, from a place among them on.
+    /// The first place from `place` on, among a concentrator's commands, whose command waits for any device.
     #[inline(always)]
-    pub fn waiting(&self, concentrator: u16, place: usize) -> impl Iterator<Item = (usize, CommandId)> {
-        let deliveries = self.deliveries.get(usize::from(concentrator)).into_iter().flatten();
-        deliveries
-            .enumerate()
-            .skip(place)
-            .skip_while(|(_, it)| it.waiting == 0)
-            .map(|(place, it)| (place, it.id))
+    pub fn next(&self, concentrator: u16, place: usize) -> Option<usize> {
+        let deliveries = self.deliveries.get(usize::from(concentrator))?;
+        (place..deliveries.len()).find(|&place| deliveries[place].waiting > 0)
+    }
+
+    /// The commands from a place on, oldest first.
+    #[inline(always)]
+    pub fn commands(&self, concentrator: u16, place: usize) -> impl Iterator<Item = CommandId> {
+        self.deliveries[usize::from(concentrator)][place..].iter().map(|delivery| delivery.id)
     }
 
     /// For the commands in up to `N` of those `places`: takes a home's copies whose stamps are not after `until_us`. Lists them
@@ -196,10 +198,9 @@ mod tests {
     }
 
     fn take(stamps: &mut Stamps, home: u32, until_us: u64) -> Vec<(CommandId, u64)> {
-        let (waiting, mut taken) = (Vec::from_iter(stamps.waiting(1, 0)), [Stamped::default(); 4]);
-        let first = waiting.first().map_or(0, |&(place, _)| place);
-        let count = stamps.take((1, first..first + waiting.len()), (home, until_us), &mut taken);
-        taken[..count].iter().map(|it| (waiting[it.place].1, it.at_us)).collect()
+        let (ids, mut taken) = (Vec::from_iter(stamps.commands(1, 0)), [Stamped::default(); 4]);
+        let count = stamps.take((1, 0..ids.len()), (home, until_us), &mut taken);
+        taken[..count].iter().map(|it| (ids[it.place], it.at_us)).collect()
     }
 
     #[test]
@@ -216,7 +217,7 @@ mod tests {
             .into_iter()
             .for_each(|home| stamps.take_all(1, home, |tick, id| left.push((id, tick - START))));
         assert_eq!(left, [(8, 30), (7, 20), (8, 90)]);
-        assert_eq!(stamps.waiting(1, 0).next(), None);
+        assert!(stamps.next(1, 0).is_none());
     }
 
     #[test]

@@ -45,7 +45,8 @@ fn without_acks() {
 #[test]
 #[ignore = "it is for measuring"]
 fn drift() {
-    let mut stage = Stage::new("devices = 50_000\nfeeders = 30\n[[grid]]\nat = 0.0\nhz = 49.8\nramp_s = 20.0");
+    let mut stage =
+        Stage::new("devices = 50_000\nfeeders = 30\n[[grid]]\nat = 0.0\nhz = 49.8\nramp_s = 20.0");
     stage.run_ms(4000);
     stage.start();
     stage.command_every_ms = 29;
