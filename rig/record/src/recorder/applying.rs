@@ -38,6 +38,7 @@ impl Recorder {
             self.observe(device, now, false);
         }
         let watch = &mut self.watches[device];
+        self.part.summary.applied += 1;
         self.commands.applied(watch, was_following, &[obeyed]);
         self.steps.applied(watch, now, obeyed.response());
         self.trace(device, now, Happening::Applied);
@@ -51,6 +52,7 @@ impl Recorder {
             std::hint::cold_path();
             all.iter().for_each(|&obeyed| self.applied(device, true, obeyed));
         } else {
+            self.part.summary.applied += all.len() as u64;
             self.commands.applied(watch, true, all);
         }
     }

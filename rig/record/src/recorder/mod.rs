@@ -337,7 +337,6 @@ impl Recorder {
         part.delays.extend(self.lag.rows(Wait::Lag));
         self.readings.finish(&mut part);
         self.commands.finish(&mut part);
-        part.summary.applied = part.commands.iter().map(|command| command.applied).sum();
         self.steps.finish(&mut part);
         self.census.finish(self.zero, &mut part);
         self.wrong_ways.finish(&mut part, &self.devices);
