@@ -44,6 +44,8 @@ pub struct Wires {
     pub has_no_meter: bool,
     /// How long the check of a signature takes.
     pub verifying_ms: u64,
+    /// It takes any command for signed, which is quicker.
+    pub trusts_all: bool,
     /// The relays that it was flashed with, beyond three.
     pub further_relays: u16,
     now: DeviceTime,
@@ -78,7 +80,7 @@ impl Host for Wires {
         self.now.0 += self.verifying_ms * 1000;
         match &mut self.keys {
             Some(keys) => keys.is_signed(command),
-            None => command.verify(&signing().verifying_key()).is_ok(),
+            None => self.trusts_all || command.verify(&signing().verifying_key()).is_ok(),
         }
     }
 

@@ -4,10 +4,10 @@ use proptest::collection::vec;
 
 use crate::bench::*;
 
-/// What a device has done: each command's activation if it was applied, the order after each window, and what it sent.
+/// What a device has done: for each command whether it was following and its activation if it applied that, the order after each window, and what it sent.
 #[derive(PartialEq)]
 struct Outcome {
-    activations: Vec<Option<i16>>,
+    activations: Vec<(bool, Option<i16>)>,
     orders: Vec<Option<Order>>,
     sent: Vec<(std::net::SocketAddr, bool, Vec<u8>)>,
 }
@@ -16,20 +16,20 @@ struct Outcome {
 type Step = (u8, u8, u64);
 
 fn change(bench: &mut Bench, change: u8, bits: u8) {
-    let (head, is_odd) = (&mut bench.head, bits.is_multiple_of(3));
+    let (head, is_odd) = (&mut bench.head, bits & 16 == 0);
     (head.response, bench.slack_us) =
         (8 * i16::from(bits.cast_signed()).clamp(-125, 125), 40 * u32::from(bits));
     head.frequency_mhz = 50_000u16.wrapping_add_signed(-head.response / 25);
     match change {
         0 => head.quota = if is_odd { 50 } else { Vote::NOMINAL_QUOTA },
-        1 => head.hold_ms = if is_odd { 100 + u16::from(bits) } else { u16::MAX },
+        1 => head.hold_ms = if is_odd { 200 + u16::from(bits % 99) } else { u16::MAX },
         2 => head.accept_us = if is_odd { 100 * u32::from(bits) } else { 200_000 },
         3 => head.classes = if is_odd { [2, 1 | CommandHead::HELD][usize::from(bits % 2)] } else { 1 },
         4 => {
             (head.switch, head.switched) =
                 (if is_odd { Switch::Stopped } else { Switch::Armed }, head.switched + 1)
         }
-        5 => bench.counted = if is_odd { u32::from(bits % 8) } else { u32::MAX },
+        5 => bench.counted = if is_odd { 0 } else { u32::MAX },
         6..9 => bench.dead = [&[][..], &[1], &[2], &[1, 2]][usize::from(bits % 4)].to_vec(),
         9 => {
             bench.coordinators =
@@ -44,7 +44,8 @@ fn change(bench: &mut Bench, change: u8, bits: u8) {
         13 => bench.device.set_claim(bench.now, Claim { up_w: 2000 + 10 * u32::from(bits), ..BATTERY }),
         14 => bench.recalls = is_odd,
         15 => head.first_feeder = if is_odd { SEAT.feeder + 1 } else { 0 },
-        16 => bench.life_s = if is_odd { 3 } else { 60 },
+        16 => bench.life_s = if is_odd { 3 } else { 255 },
+        21 => head.switched = head.switched.saturating_sub(1),
         17 => bench.delay_ms = u64::from(bits % 30),
         _ => {}
     }
@@ -68,25 +69,30 @@ fn give(
                 &heard,
                 |&it| it,
                 |_, activation| {
-                    outcome.activations.push(Some(activation));
+                    outcome.activations.push((true, Some(activation)));
                     (next, count) = (next + 1, count + 1);
                 },
             );
         }
         let Some((bytes, at)) = commands.get(next) else { break };
         (bench.now, next) = (*at, next + 1);
-        let is_applied = bench.obeys(bytes);
-        outcome.activations.push(bench.activation().filter(|_| is_applied));
+        let (was_following, is_applied) = (bench.activation().is_some(), bench.obeys(bytes));
+        outcome.activations.push((was_following, bench.activation().filter(|_| is_applied)));
     }
     count
 }
 
-fn play(windows: &[Vec<Step>], (rank, has_concentrator): (u8, bool), in_series: bool) -> (Outcome, usize) {
+fn play(
+    windows: &[Vec<Step>],
+    (rank, has_concentrator, life_s): (u8, bool, u8),
+    in_series: bool,
+) -> (Outcome, usize) {
     let mut bench = Bench::boot(1, DeviceTime(0), has_concentrator);
-    bench.rank = rank;
+    (bench.rank, bench.life_s, bench.wires.trusts_all) = (rank, life_s, true);
+    let key = signing();
     let (mut outcome, mut count) =
         (Outcome { activations: Vec::new(), orders: Vec::new(), sent: Vec::new() }, 0);
-    let (mut epoch, mut seq) = (1, 0);
+    let (mut epoch, mut seq) = (2, 0);
     for steps in windows {
         let (mut commands, mut arrives) = (Vec::new(), bench.now);
         for &(what, bits, trip_ms) in steps {
@@ -98,7 +104,7 @@ fn play(windows: &[Vec<Step>], (rank, has_concentrator): (u8, bool), in_series: 
             };
             bench.now.0 += 9000;
             arrives = arrives.max(bench.now.plus_ms(if what == 20 { bits.into() } else { trip_ms }));
-            commands.push((bench.command(epoch, seq, &signing()), arrives));
+            commands.push((bench.command(epoch - u64::from(what == 22), seq, &key), arrives));
         }
         count += give(&mut bench, &commands, in_series, &mut outcome);
         bench.now = arrives;
@@ -116,12 +122,16 @@ fn play(windows: &[Vec<Step>], (rank, has_concentrator): (u8, bool), in_series: 
 }
 
 proptest::proptest! {
-    #![proptest_config(proptest::test_runner::Config::with_cases(32))]
+    #![proptest_config(proptest::test_runner::Config::with_cases(256))]
     #[test]
     fn a_series_does_what_its_commands_would_one_by_one(
-        windows in vec(vec((0..200u8, 0..=u8::MAX, 0..60u64), 0..9), 60),
-        device in (0..80u8, proptest::bool::weighted(0.8)),
+        // Each case has a few kinds of change, so that the device is seldom in trouble with many at once.
+        kinds in vec(0..23u8, 3),
+        windows in vec(vec((0..14usize, 0..=u8::MAX, 0..60u64), 0..6), 16),
+        device in (0..80u8, proptest::bool::weighted(0.8), proptest::sample::select(&[3, 60, 255])),
     ) {
+        let step = |&(kind, bits, trip_ms): &(usize, u8, u64)| (kinds.get(kind).copied().unwrap_or(99), bits, trip_ms);
+        let windows = Vec::from_iter(windows.iter().map(|steps| Vec::from_iter(steps.iter().map(step))));
         assert!(play(&windows, device, false).0 == play(&windows, device, true).0);
     }
 }
@@ -130,6 +140,30 @@ proptest::proptest! {
 fn a_served_device_takes_nearly_all_of_a_drift_in_series() {
     let windows = vec![Vec::from_iter((0..7).map(|step| (99, step, 20))); 100];
     for rank in [0, 40] {
-        assert!(play(&windows, (rank, true), true).1 > 650, "{rank}");
+        assert!(play(&windows, (rank, true, 60), true).1 > 650, "{rank}");
+    }
+}
+
+/// Each comes between two windows of a device that has taken series until then, so it meets the first command of the next.
+#[test]
+fn a_series_leaves_news_to_the_general_way() {
+    const ODD: u8 = 0;
+    const USUAL: u8 = 16;
+    let (stop, older_switch, relays_die, nothing) = ((4, ODD), (21, 0), (6, 3), (99, 0));
+    for news in [
+        // An armed command from before the last stop.
+        vec![stop, (4, USUAL), nothing, older_switch, older_switch],
+        // Other coordinators, by whose clocks alone the device must then date.
+        vec![(9, 1), relays_die],
+        // A short hold that ends between two commands.
+        vec![(1, ODD), nothing],
+    ] {
+        let quiet = vec![vec![(99, 7, 20); 3]; 6];
+        let windows = news.iter().map(|&(what, bits)| vec![(what, bits, 20), (20, 190, 0)]);
+        let windows = Vec::from_iter(quiet.iter().cloned().chain(windows).chain(quiet.iter().cloned()));
+        assert!(
+            play(&windows, (40, true, 60), false).0 == play(&windows, (40, true, 60), true).0,
+            "{news:?}"
+        );
     }
 }
