@@ -167,3 +167,17 @@ fn a_series_leaves_news_to_the_general_way() {
         );
     }
 }
+
+#[test]
+fn a_series_has_no_command_from_before_a_reboot_applied() {
+    let mut before = Bench::boot(1, DeviceTime(9_900_000), true);
+    before.head.accept_us = 1_500_000;
+    let old = before.command(1, 99, &signing());
+    let mut bench = Bench::boot(2, DeviceTime(10_000_000), true);
+    bench.hellos(4, [true; 2]);
+    assert!(bench.obeys_next());
+    let terms = Terms::of(Command::parse(&old).unwrap());
+    let series = Series::begin(&terms, SEAT.feeder).unwrap();
+    bench.device.receive_series(&series, &[(0, bench.now)], |&it| it, |_, _| panic!("it was applied"));
+    assert!(!bench.obeys(&old));
+}
