@@ -214,6 +214,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A drift's commands, taken as a series](series.md)
 - [Devices that are overloaded, fast or unacked](late-devices.md)
 - [What the simulator pays for a bundle](simulator-bundles.md)
+- [Untidy links, real marks, and punctual hellos](untidy-links.md)
+- [Fan-outs in columns, and what else the links cost](fan-outs-in-columns.md)
+- [What a long backlog costs the simulator](long-backlogs.md)
 - [How the simulator and the servers share one machine](dividing-the-cores.md)
 - [The simulator](simulator.md)
 - [One visit for a sample, its acks and its renewal](simulator-sweeps.md)

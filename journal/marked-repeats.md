@@ -55,7 +55,7 @@ A flooding device keeps up to 32 of its readings sealed, and each burst sends th
 - In a flood's first 3 s a device has fewer different readings than a burst has frames, and goes round them.
 - A burst shares one draw of the link's loss. Before, the copies of one frame did.
 - The simulated concentrator marks a burst without running the rule, since the link has carried its readings before. The real one would leave the few that the link had lost unmarked.
-  It would also mark a device's own retry of a reading that a gateway had dropped, which the simulated one doesn't.
+  It would also mark a device's own retry of a reading that a gateway had dropped, which the simulated one doesn't. [It has since been given the real rule](untidy-links.md#the-real-rule-for-repeats).
 
 ## Merged bursts and a relay's lanes
 

@@ -23,7 +23,7 @@ All commands of one tick would get the same stamp anyway. So a fan-out notes one
 changes go the same way, so nothing has to be sorted, any number can wait, and devices that don't nap gain too. That removed the line's queue, its `is_current`, and the catching up around steps.
 
 A tick is stamped only when its commands on the real clock have all been delivered. Those are for direct devices, for devices under `hold`, for a napping device that the command makes a voter, and
-for every device in a scenario with an island or with disorderly links.
+for every device in a scenario with an island or with disorderly links. [Those links have since been given stamps too](untidy-links.md).
 
 ## Why it is no kinder
 
