@@ -2,7 +2,7 @@
 
 ## The problem
 
-All servers cost 257 ns a reading on a Zen 5, the aim is 200, and the cipher and the kernel alone take 117. Gateways are seven tenths of that. **These changes take 7 to 8% off a gateway, so they don't reach the aim.**
+All servers cost 257 ns a reading on a Zen 5, the aim is 200, and the cipher and the kernel alone take 117. Gateways are seven tenths of that. **These changes take about 5% off a gateway, so they don't reach the aim.**
 
 All figures are ns a reading, from profiles of two gateways with 286,000 devices and 171 feeders each, as at full size. They ran on 6 cores of a shared Xeon (model 207), whose other cores were compiling.
 One build's total varied from 157 to 190 between runs. So each drill had one gateway of each build, and the two then changed places. With one build in both places, the first took 3% more than the second.
@@ -34,7 +34,7 @@ The first two rows use different parts of the core, one after the other. The rou
 | Both, with AVX-512 hidden from the program, as on a Zen 3 | Those functions | 52.5, 53.5 | 40.3, 38.5 |
 | | The whole gateway | 223, 226 | 206, 221 |
 
-The new build had the dearer place in the second drill of each pair.
+The new build had the dearer place in the second drill of each pair. The functions gain 12 ns, which would be 7%. The wholes gain 4.6 and 5.0% on average, and I did not find where the rest goes.
 
 The rounds have to stay in a loop whose count the compiler can't see. I did not try it unrolled: [the compiler reorders them freely](cipher-for-many-keys.md#what-failed).
 
@@ -58,7 +58,10 @@ drops every hint loses only the hints' instructions, about 2 ns. The first train
 |---|---|
 | Do the fixes since 3c1b3888 cost anything in calm? | No: gateways 164 against 168, and aggregators 20 against 21, in one run each |
 | In a storm of 360,000 devices? | No. With one heir of each build, 134 against 131, and 127 against 130 with their places changed |
-| Do one duplicate in a thousand and scattered ids? | Duplicates take 0.1 ns in their own function, and no other function stood out. The whole was 184 in one run, whose simulator was late |
+| Do one duplicate in a thousand and scattered ids? | Not measurably. Duplicates take 0.1 ns in their own function, and no other function stood out. 33c32d6f took 184, 151 and 167, and the new build 145 and 161 beside the last two. The simulator was late in all three |
+| What does the last build take beside 3c1b3888? | In calm 150 against 162, and 154 against 159. In the storm with the mark cleared, an heir took 112 against 137, and 116 against 133. That build has cheaper recalls and a reserve of memory too |
+| Do gateways with 50,000 devices lose? | No: 275 against 270, and 262 against 274 |
+| Do direct devices? | Not measurably: 6% more, the same, 1% less and 4% less, in four drills of 16,000 |
 
 ## What stands in the way
 

@@ -41,6 +41,18 @@ And the test of the time is cheaper still, which decides at saturation.
 I then shed by time only once a gateway had been behind for 200 ms ("Shed a flood's replays by their bit in the ledger, before the sieve"). With 820,000 devices on one core, its worst second had 60 and 58% on time, where 33c32d6f had 93 and 81.
 Acks were no later, so I take it that the sockets overflow long before those 200 ms. The lack of a rest shows it sooner.
 
+## On a full core
+
+This is the bench of `drills/overload/floods`: three gateways on one core, 800,000 devices, and nine replays for each reading. The builds took turns, and the time ran out before 33c32d6f's third.
+The load in calm shows how much the machine's speed varied. The new build has other changes to the gateway too.
+
+| Build | Load in calm, % | Worst second on time, %: the mark cleared | Replays mixed among the readings |
+|---|---|---|---|
+| 33c32d6f | 67, 73 | 100, 88.2 | 97.3, 85.2 |
+| New | 64, 56, 56 | 99.9, 95.6, 100 | 100, 96.4, 87.7 |
+
+**So the aim of 99% is still missed in three trials of six, and a gain on a full core is not shown beyond the noise.** A gateway without rest sheds most replays by their time, as it did before.
+
 ## What stands in the way
 
 The kernel's copy is half of a replay, and nine of them take a third of what a new reading does. A join that gets a route takes about 100 ns, for deriving its key and two calls of the cipher. A gateway that is behind sheds joins at a glance.
