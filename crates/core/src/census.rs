@@ -14,6 +14,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ const COPYING: Duration = Duration::from_secs(1);
 const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 /// A register has sent so many returns when the last command from before its start lapses.
 const YOUNG_ROUNDS: u32 = 22;
+/// So many feeders wait for memory at once.
+const PRELOADED: usize = 16;
 
 static NO_CLAIMS: LazyLock<Claims> = LazyLock::new(Claims::default);
 
@@ -61,8 +64,8 @@ struct Roll {
 struct Known {
     relay: u16,
     came: Mono,
+    /// Its claims are decoded only if a settling needs them. A standby uses one return in seven.
     last: Return,
-    claims: Claims,
     /// Whether the last settling needed it.
     is_used: bool,
 }
@@ -166,9 +169,14 @@ impl Census {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
-        for it in returns {
-            if !self.is_superseded(now, relay, &it) {
-                self.take(now, relay, &it);
+        let returns = Vec::from_iter(returns);
+        // Waiting for memory is most of a return's cost, unless many wait at once.
+        for feeder in returns.iter().filter_map(|it| self.feeder(it.feeder)) {
+            feeder.preload();
+        }
+        for it in &returns {
+            if !self.is_superseded(now, relay, it) {
+                self.take(now, relay, it);
             }
         }
     }
@@ -185,8 +193,10 @@ impl Census {
             return false;
         };
         let seats = it.claims.decode().map_or(0, |claims| claims.seats);
+        let has_as_many =
+            |it: &Known| it.last.claims.decode().is_some_and(|claims| !has_far_more(seats, &claims));
         let mut known = self.feeder(it.feeder).into_iter().flat_map(|feeder| &feeder.returns);
-        known.any(|it| placed.contains(&it.relay) && it.is_heard(now) && !has_far_more(seats, &it.claims))
+        known.any(|it| placed.contains(&it.relay) && it.is_heard(now) && has_as_many(it))
     }
 
     /// The returns that it needs, and that no relay sends any more.
@@ -233,20 +243,14 @@ impl Census {
         let before = match place {
             Ok(place) => &mut known[place],
             Err(place) => {
-                let Some(claims) = it.claims.decode() else { return };
                 note_rolls();
-                return known.insert(place, Known { relay, came, last: it.clone(), claims, is_used: false });
+                return known.insert(place, Known { relay, came, last: it.clone(), is_used: false });
             }
         };
         if it.round < before.last.round {
             return;
         }
-        // Most returns repeat the last one's claims and rolls, so they touch little of it.
-        if before.last.claims != it.claims {
-            let Some(claims) = it.claims.decode() else { return };
-            before.claims = claims;
-            before.last.claims = it.claims.clone();
-        }
+        before.last.claims = it.claims.clone();
         if before.last.covers.iter().map(|it| it.roll).ne(it.covers.iter().map(|it| it.roll)) {
             note_rolls();
         }
@@ -259,8 +263,11 @@ impl Census {
         if now >= self.next_mark {
             self.mark(now);
         }
-        for feeder in &mut self.feeders {
-            feeder.covers = feeder.unite(now, &self.rolls);
+        for feeders in self.feeders.chunks_mut(PRELOADED) {
+            feeders.iter().for_each(Feeder::preload);
+            for feeder in feeders {
+                feeder.covers = feeder.unite(now, &self.rolls).unwrap_or_default();
+            }
         }
         let mut whole = covered_by_all(self.feeders.iter().flat_map(|it| &it.covers));
         whole.sort_by_key(|cover| Reverse(cover.life_ms));
@@ -289,6 +296,14 @@ impl Census {
 }
 
 impl Feeder {
+    /// Brings its returns into the cache.
+    #[inline]
+    fn preload(&self) {
+        for Known { came, last, .. } in &self.returns {
+            black_box((came.0, last.round, last.covers.len()));
+        }
+    }
+
     fn mark(&mut self, now: Mono) {
         self.returns.retain(|Known { came, last: it, .. }| {
             let outlives = |cover: &Cover| now.since(*came) < Duration::from_millis(cover.life_ms.into());
@@ -310,7 +325,8 @@ impl Feeder {
 
     /// Takes the best of its returns, and gives the tickets that may be named by that. While its relays don't hear each
     /// other, or if one fell silent before the other had copied from it, only their sum is sure to have all.
-    fn unite(&mut self, now: Mono, rolls: &BTreeMap<u32, Roll>) -> Covers {
+    /// `None` if claims can't be decoded, so that no ticket is named without its claim.
+    fn unite(&mut self, now: Mono, rolls: &BTreeMap<u32, Roll>) -> Option<Covers> {
         let returns = &self.returns[..];
         let newest = returns.iter().map(|it| it.came).max().expect("a feeder has a return");
         let is_silent = |came: Mono| newest >= came + SILENCE;
@@ -340,14 +356,15 @@ impl Feeder {
         let mut united = best.last.covers.clone();
         let mut others = SmallVec::<[_; 4]>::from_iter(returns);
         let (fullest, sum) = (&mut self.fullest, &mut self.sum);
-        (*fullest, *sum) = (best.claims, None);
+        (*fullest, *sum) = (best.last.claims.decode()?, None);
         let mut used = SmallVec::<[_; 4]>::from_slice(&[best.last.register]);
         others.sort_by_key(|it| Reverse(it.came));
-        for known @ Known { came, last: other, claims, .. } in others {
+        for known @ Known { came, last: other, .. } in others {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
-                **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
+                let claims = other.claims.decode()?;
+                **sum.get_or_insert_with(|| Box::new(*fullest)) += claims;
                 if has_far_more(claims.seats, fullest) {
-                    *fullest = Claims { joined: fullest.joined, ..*claims };
+                    *fullest = Claims { joined: fullest.joined, ..claims };
                 }
                 used.push(other.register);
                 united.extend_from_slice(&other.covers);
@@ -364,6 +381,6 @@ impl Feeder {
             }
         }
         self.returns.iter_mut().for_each(|it| it.is_used = used.contains(&it.last.register));
-        united
+        Some(united)
     }
 }
