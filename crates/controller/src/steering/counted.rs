@@ -32,8 +32,10 @@ pub type Waits = [(Duration, f32); 4];
 /// What the census and the votes say of one feeder's devices.
 #[derive(Default)]
 pub struct CountedDevices {
-    /// Of the devices that the commands count, each once.
+    /// Of the devices that the commands count, each once. [`Self::set_claims`] changes them.
     pub claims: Claims,
+    /// `None` if no device waits.
+    waits: Option<Ways<Waits>>,
     /// No more than this can push. It is more than they claim while the census may have devices twice.
     pub most: Swing,
     /// The devices that vote, unless there has been no count.
@@ -51,7 +53,19 @@ impl CountedDevices {
         of(Class::HeatPump) + of(Class::Charger)
     }
 
-    pub fn waits(&self) -> Ways<Waits> {
+    pub fn waits(&self) -> &Ways<Waits> {
+        const PROMPT: Waits =
+            [(Duration::ZERO, 1.0), (Duration::ZERO, 0.0), (Duration::ZERO, 0.0), (Duration::ZERO, 0.0)];
+        self.waits.as_ref().unwrap_or(&Ways { up: PROMPT, down: PROMPT })
+    }
+
+    pub fn set_claims(&mut self, claims: &Claims) {
+        self.claims = *claims;
+        let some_wait = (claims.waiting, claims.waiting_tilt_w) != Default::default();
+        self.waits = some_wait.then(|| self.claimed_waits());
+    }
+
+    fn claimed_waits(&self) -> Ways<Waits> {
         let waiting = self.claims.waiting().map(|(wait, headroom)| (wait, Swing::from(headroom)));
         // A relay of 0.6.0 states half of the waiting headroom for each direction, which may be more than there is.
         let all = self.counted().max(waiting.iter().map(|it| it.1).sum());
@@ -143,7 +157,7 @@ impl CountedDevices {
     }
 
     pub fn obeying(&self, load: &Load) -> Obeying {
-        let Load { quick, slow, joined, .. } = self.within_claims(load);
+        let ([quick, slow], joined) = (self.within_claims(load), &load.joined);
         let outdated = Swing::from(quick.outdated) + slow.outdated.into();
         Obeying {
             current: Swing::from(quick.headroom) + slow.headroom.into() - outdated,
@@ -158,18 +172,20 @@ impl CountedDevices {
         heard_claims(load) - current - unsure - load.idle.into()
     }
 
-    /// The load, with no more headroom than its devices have claimed. A device reports a rise before it has a ticket for that.
-    pub fn within_claims(&self, load: &Load) -> Load {
-        let mut load = *load;
+    /// What the load's quick and slow devices hold, with no more headroom than they have claimed.
+    /// A device reports a rise before it has a ticket for that.
+    #[inline]
+    pub fn within_claims(&self, load: &Load) -> [Holding; 2] {
+        let mut holdings = [load.quick, load.slow];
         let reported = Swing::from(load.quick.headroom) + load.slow.headroom.into();
         if load.joined.is_whole {
             let moved = self.claims.departing.beyond(self.claims.outgrown);
-            let covered = reported.min(heard_claims(&load) + moved.into()).share_of(reported);
-            for Holding { headroom, outdated, .. } in [&mut load.quick, &mut load.slow] {
+            let covered = reported.min(heard_claims(load) + moved.into()).share_of(reported);
+            for Holding { headroom, outdated, .. } in &mut holdings {
                 [*headroom, *outdated] = [*headroom, *outdated].map(|it| (Swing::from(it) * covered).into());
             }
         }
-        load
+        holdings
     }
 
     /// The counted headroom of the seats that are not heard. All of it may obey.

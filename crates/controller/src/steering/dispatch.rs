@@ -74,8 +74,8 @@ impl Delivery {
         self.obeying = self.obeying + feeder.obeying;
         self.wait = Ways::new(|way| self.wait.towards(way).max(feeder.devices.longest_wait(way)));
         self.behind = self.behind.max(feeder.behind(now));
-        let load = feeder.devices.within_claims(feeder.load(now));
-        let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
+        let holdings = feeder.devices.within_claims(feeder.load(now));
+        let [quick, slow] = holdings.map(|it| Swing::from(it.headroom) - it.outdated.into());
         // However few are heard, they say more of their feeder than other feeders do.
         let heard = quick + slow;
         let unmeasured =
@@ -84,7 +84,7 @@ impl Delivery {
         self.unmeasured.swing = self.unmeasured.swing + unmeasured;
         self.unmeasured.aim_w += unmeasured.at(aim) * (1.0 - feeder.relief_in(aim));
         for (tally, swing, holding) in
-            [(&mut self.quick, quick, load.quick), (&mut self.slow, slow, load.slow)]
+            [(&mut self.quick, quick, holdings[0]), (&mut self.slow, slow, holdings[1])]
         {
             tally.swing = tally.swing + swing * weights;
             let weight = weights.towards(aim) * (1.0 - feeder.relief_in(aim));
