@@ -28,7 +28,9 @@ const LATE_VOTES: u8 = 5;
 /// Well under the least lead that proves a move in a large region, and more than noise gives in seconds.
 const CALM_LEAD: i32 = 15 * WHOLE_VOTE;
 
+/// It fills one cache line.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(align(64))]
 pub struct Member {
     pub seat: Seat,
     /// Its feeder's place in [`Members::feeders`].

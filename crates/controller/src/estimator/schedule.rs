@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use nordlicht_core::panel::RESTING_QUOTA;
+use nordlicht_runtime::preload;
 use nordlicht_wire::Vote;
 use rustc_hash::FxBuildHasher;
 
@@ -22,6 +23,8 @@ const TIE_US: i32 = 2000;
 const SHORT_VOTES: usize = 200;
 /// So many slots show how densely members are due.
 const STRETCH: usize = 100;
+/// Rows are not in the order in which they are due, so each would wait for memory. So many wait at once.
+const PRELOADED: usize = 64;
 /// However many of the voters a silent relay had, the quorum is taken over this share.
 const LEAST_SERVED: f32 = 0.25;
 
@@ -177,7 +180,12 @@ impl Schedule {
         let each_window = if among == Among::Bound { self.bound } else { slots.len() as f32 };
         let mut sample = Sample::default();
         let (mut spare_excuses, mut some_unexcused) = (0_u32, false);
-        for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
+        let newest_first = || earlier.iter().rev().chain(later.iter().rev());
+        let mut unloaded = newest_first();
+        for (left, slot) in (0..slots.len()).rev().zip(newest_first()) {
+            if among == Among::Everyone && (slots.len() - 1 - left).is_multiple_of(PRELOADED) {
+                unloaded.by_ref().take(PRELOADED).for_each(|slot| preload(&members.rows[slot.row as usize]));
+            }
             let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
             let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
             let is_bound = slot.is_bound(due_us);
