@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hint::black_box;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -195,7 +196,11 @@ impl Reception {
         }
         let hellos = datagrams.flat_map(|datagram| datagram.chunks(Hello::LEN).flat_map(Hello::peek));
         let greeting = Vec::from_iter(hellos.map(|it| it.device).take(PREFETCHED_HELLOS));
-        for seat in Vec::from_iter(greeting.iter().filter_map(|device| self.directory.last_seat(*device))) {
+        let seats = Vec::from_iter(greeting.iter().filter_map(|device| self.directory.last_seat(*device)));
+        seats
+            .iter()
+            .for_each(|it| _ = black_box(self.roster.table(it.feeder).map(|table| table.device(it.index))));
+        for seat in seats {
             self.feeders.get(&seat.feeder).inspect(|feeder| feeder.subscriptions.prefetch(seat.index));
             self.census.prefetch(seat);
         }

@@ -18,6 +18,7 @@ use nordlicht_core::message::packed::{Packed, Trailer};
 use nordlicht_core::message::words::Excerpts;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
+use nordlicht_runtime::preload;
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket, drift};
 use rustc_hash::FxHashMap;
 
@@ -31,6 +32,8 @@ const ROUND: Duration = Duration::from_millis(100);
 const SWEEP_ROUNDS: u32 = 10;
 /// Hellos wait while an answer is made or taken, so it has at most so many entries.
 const ENTRIES_PER_ANSWER: usize = 16_384;
+/// A pass finds each feeder and seat out of the cache. So many feeders wait for memory at once.
+const PRELOADED: usize = 16;
 /// A device greets three times in a ticket's life.
 const USUAL_LIFE_S: u32 = 60;
 const LONG_LIFE_S: u32 = 120;
@@ -392,7 +395,12 @@ impl Census {
         if known.iter().map(|(unread, ..)| unread).sum::<u64>() > *room as u64 {
             known.sort_by_key(|(unread, ..)| *unread);
         }
-        let excerpt = |(_, place, &ask): (u64, usize, &Ask)| {
+        let excerpt = |(turn, &(_, place, &ask)): (usize, &(u64, usize, &Ask))| {
+            if turn.is_multiple_of(PRELOADED) {
+                let next = known[turn..].iter().take(PRELOADED).map(|it| (&self.feeders.all[it.1], it.2));
+                next.clone().for_each(|(feeder, _)| preload(feeder));
+                next.for_each(|(feeder, ask)| feeder.register.preload_unread(ask));
+            }
             let Feeder { register, partner, region, .. } = &mut self.feeders.all[place];
             let covers = if reader == Role::Relay {
                 self.rolls[region].cover(register);
@@ -404,15 +412,22 @@ impl Census {
             excerpt.is_copied |= partner.is_none();
             excerpt
         };
-        known.into_iter().map(excerpt).collect()
+        known.iter().enumerate().map(excerpt).collect()
     }
 
     fn on_excerpts(&mut self, now: Mono, relay: u16, excerpts: Excerpts) {
-        let mut has_more = false;
-        for excerpt in excerpts.iter() {
-            has_more |= excerpt.covers.is_none();
-            if let Some(feeder) = self.feeders.get_mut(excerpt.feeder) {
-                feeder.register.on_excerpt(now, excerpt, &mut self.newcomers);
+        let (mut has_more, mut rest, mut next) = (false, excerpts.iter().peekable(), Vec::new());
+        while rest.peek().is_some() {
+            next.extend(rest.by_ref().take(PRELOADED));
+            let known =
+                next.iter().filter_map(|it| Some((&self.feeders.all[self.feeders.place(it.feeder)?], it)));
+            known.clone().for_each(|(feeder, _)| preload(feeder));
+            known.for_each(|(feeder, excerpt)| feeder.register.preload_for(&excerpt.words));
+            for excerpt in next.drain(..) {
+                has_more |= excerpt.covers.is_none();
+                if let Some(feeder) = self.feeders.get_mut(excerpt.feeder) {
+                    feeder.register.on_excerpt(now, excerpt, &mut self.newcomers);
+                }
             }
         }
         if let Some(partner) = self.partners.get_mut(&relay) {
@@ -496,6 +511,7 @@ impl Census {
         (self.next_round, self.rounds) = (now + ROUND, self.rounds + 1);
         let regions = self.feeders.all.chunk_by_mut(|one, next| one.region == next.region);
         for ((&region, rolls), feeders) in self.rolls.iter_mut().zip(regions) {
+            preload(feeders);
             if self.rounds.is_multiple_of(SWEEP_ROUNDS) {
                 let mut stores = Box::<[belief::Stores; 2]>::default();
                 for feeder in feeders.iter() {

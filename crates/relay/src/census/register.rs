@@ -16,8 +16,9 @@ use nordlicht_core::message::census::{
     Ask, Changes, Claims, Cover, Covers, Entry, Excerpt, Place, Return, Word,
 };
 use nordlicht_core::message::packed::Encoded;
+use nordlicht_core::message::words::Words;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_runtime::prefetch_at;
+use nordlicht_runtime::{prefetch_at, preload};
 use nordlicht_wire::{DeviceId, FeederId, MAX_HOLD_MS, SeatId};
 use smallvec::SmallVec;
 
@@ -34,6 +35,9 @@ const UNKNOWN_AGE_MS: u32 = 10_000;
 
 /// The log is cut back to half of this once it has so many entries for each seat. In calm it has up to three.
 const LOGGED_EACH: usize = 8;
+
+/// In calm, an excerpt has fewer.
+const PRELOADED_SEATS: usize = 16;
 
 /// A place in the log: a seat, and whether its change was copied from the other relay. A reader that has that relay's
 /// hellos anyway passes over such a change without a look at the seat, which is seldom in any cache.
@@ -163,6 +167,26 @@ impl Register {
     #[inline]
     pub fn prefetch(&self, seat: SeatId) {
         prefetch_at(&self.seats, seat as usize);
+    }
+
+    /// Brings the first seats of an [`Self::excerpt`] into the cache.
+    pub fn preload_unread(&self, ask: &Ask) {
+        let unread = self.log.range(self.log.len() - self.unread(ask) as usize..).take(PRELOADED_SEATS);
+        let is_from_asker = |change: &&Change| change.is_copied() && ask.asker == self.copied.register;
+        unread.filter(|it| !is_from_asker(it)).for_each(|it| preload(&self.seats[it.seat() as usize]));
+    }
+
+    /// Brings what the first of these words will change into the cache.
+    pub fn preload_for(&self, words: &Words) {
+        if !words.is_empty() {
+            preload(&*self.sums.stores);
+            self.log.back().inspect(|it| preload(*it));
+        }
+        words
+            .iter()
+            .take(PRELOADED_SEATS)
+            .flat_map(|it| self.seats.get(it.entry.seat as usize))
+            .for_each(preload);
     }
 
     pub fn has_left(&self, seat: SeatId, device: DeviceId) -> bool {
