@@ -23,6 +23,13 @@ const SHORTEST_STRETCH: Duration = Duration::from_millis(120);
 const LONGEST_STRETCH: Duration = Duration::from_secs(1);
 /// A drift is even if each quarter of its stretch has covered one such part of the whole.
 const LEAST_PART: i32 = 10;
+/// A weak grid rings with a shorter period than this. A lead, or a late repeat, would keep a small swing going.
+const MEMORY: Duration = Duration::from_secs(2);
+/// So after a turn of this size, a drift is led only once the estimate has ranged this far,
+const TURN_MHZ: i32 = 5;
+const LARGE_SWING_MHZ: i32 = 110;
+/// and the estimate wanders only within this.
+const NOISE_MHZ: i32 = 15;
 /// Less than a meter's noise.
 const LEAD_MHZ: i32 = 4;
 /// In a drift this fast, the estimate is itself over 1 mHz behind.
@@ -52,7 +59,7 @@ pub enum Motion {
 #[derive(Default)]
 pub struct Drift {
     is_followed: bool,
-    /// Each change of the estimate within the longest stretch, and the last one before. The newest is last.
+    /// Each change of the estimate within [`MEMORY`], and the last one before. The newest is last.
     past: VecDeque<(Mono, u16)>,
     estimate_mhz: i32,
     motion: Motion,
@@ -79,12 +86,13 @@ impl Drift {
         if self.past.back().is_none_or(|last| last.1 != mhz) {
             self.past.push_back((now, mhz));
         }
-        while self.past.get(1).is_some_and(|next| now.since(next.0) > LONGEST_STRETCH) {
+        while self.past.get(1).is_some_and(|next| now.since(next.0) > MEMORY) {
             self.past.pop_front();
         }
         self.estimate_mhz = mhz.into();
         let course = self.course(now);
-        self.next_lead_mhz = course.filter(Course::is_even).map_or(0, |course| course.lead_mhz());
+        let led = course.filter(|course| course.is_even() && !self.rings(now, course));
+        self.next_lead_mhz = led.map_or(0, |course| course.lead_mhz());
         self.motion = match self.next_lead_mhz {
             0 if self.wanders(now) => Motion::Wandering,
             0 => Motion::Sudden,
@@ -121,6 +129,9 @@ impl Drift {
         let is_far = |mhz: u16| self.estimate_mhz.abs_diff(mhz.into()) >= STRETCH_MHZ.into();
         let left = self.past[self.past.iter().rposition(|change| is_far(change.1))? + 1].0;
         let stretch = (now.since(left) + Duration::from_millis(1)).max(SHORTEST_STRETCH);
+        if stretch > LONGEST_STRETCH {
+            return None;
+        }
         let at_quarter = |quarter: usize| self.mhz_ago(now, stretch * quarter as u32 / 4);
         let course =
             Course { stretch, quarters_mhz: std::array::from_fn(|it| at_quarter(it) - at_quarter(it + 1)) };
@@ -130,11 +141,24 @@ impl Drift {
         (off_mhz.abs() < JUMP.0 + expected_mhz.abs() * 2 / 5).then_some(course)
     }
 
+    /// Whether the estimate has just come from where it is going, in a small swing.
+    fn rings(&self, now: Mono, course: &Course) -> bool {
+        let ahead = |change: &(Mono, u16)| (i32::from(change.1) - self.estimate_mhz) * course.mhz().signum();
+        let mut earlier = self.past.iter().filter(|change| now.since(change.0) >= course.stretch);
+        earlier.any(|change| ahead(change) >= TURN_MHZ - course.mhz().abs())
+            && self.has_stayed_within(LARGE_SWING_MHZ)
+    }
+
+    fn has_stayed_within(&self, mhz: i32) -> bool {
+        self.past.iter().all(|change| (i32::from(change.1) - self.estimate_mhz).abs() < mhz)
+    }
+
     fn wanders(&self, now: Mono) -> bool {
         let (least_mhz, [until, from]) = WANDER;
         let (first_mhz, last_mhz) = (self.mhz_ago(now, from), self.mhz_ago(now, until));
         let between = self.past.iter().filter(|change| (until..from).contains(&now.since(change.0)));
         (self.estimate_mhz - self.mhz_ago(now, STIR.1)).abs() < STIR.0
+            && self.has_stayed_within(NOISE_MHZ)
             && between.map(|it| it.1.into()).chain([first_mhz]).any(|mhz| (mhz - last_mhz).abs() >= least_mhz)
     }
 }
@@ -214,6 +238,13 @@ mod tests {
         assert_eq!(range(&leads(|ms| (ms - 500).clamp(0, 60) / 2)), [0, 0], "a step in stages");
         assert_eq!(range(&leads(|ms| ms / 200 * 10)), [0, 0], "a ramp on coarse meters without noise");
         assert_eq!(range(&leads(|ms| (ms % 200 - 100).abs() / 8)), [0, 0]);
+    }
+
+    #[test]
+    fn a_small_swing_is_not_led_once_it_has_turned_and_a_large_one_is() {
+        let swing = |mhz: f64| leads(|ms| (mhz * (ms as f64 * std::f64::consts::TAU / 1600.0).sin()) as i64);
+        assert_eq!([20.0, 50.0].map(|mhz| range(&swing(mhz)[1400..])), [[0, 0]; 2]);
+        assert_eq!(range(&swing(100.0)[1200..])[0], -5);
     }
 
     #[test]
