@@ -169,12 +169,13 @@ impl Census {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
-        let returns = Vec::from_iter(returns);
+        let mut all = Vec::with_capacity(PRELOADED);
+        all.extend(returns);
         // Waiting for memory is most of a return's cost, unless many wait at once.
-        for feeder in returns.iter().filter_map(|it| self.feeder(it.feeder)) {
+        for feeder in all.iter().filter_map(|it| self.feeder(it.feeder)) {
             feeder.preload();
         }
-        for it in &returns {
+        for it in &all {
             if !self.is_superseded(now, relay, it) {
                 self.take(now, relay, it);
             }
@@ -382,5 +383,29 @@ impl Feeder {
         }
         self.returns.iter_mut().for_each(|it| it.is_used = used.contains(&it.last.register));
         Some(united)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_settling_has_the_newest_claims_and_names_no_ticket_whose_claims_are_unreadable() {
+        let (mut census, mut round) = (Census::default(), 0);
+        let mut settled = |all: &[_]| {
+            for claims in all {
+                round += 1;
+                let covers = Covers::from_iter([Cover { roll: 5, feeders: 1, up_to: round, life_ms: 9000 }]);
+                let it = Return { feeder: 3, register: 1, round, claims: Clone::clone(claims), covers };
+                census.on_returns(Mono(round.into()), 0, [it]);
+            }
+            census.settle(Mono(round.into()));
+            (census.of(3).seats, census.counted().first().map(|it| it.up_to))
+        };
+        let of = |seats| Claims { seats, ..Claims::default() }.into();
+        assert_eq!(settled(&[of(7), of(9), of(8)]), (8, Some(3)));
+        assert_eq!(settled(&[postcard::from_bytes(&[1, 0xFF]).unwrap()]).1, None);
+        assert_eq!(settled(&[of(6)]), (6, Some(5)));
     }
 }

@@ -180,7 +180,11 @@ impl CountedDevices {
         let reported = Swing::from(load.quick.headroom) + load.slow.headroom.into();
         if load.joined.is_whole {
             let moved = self.claims.departing.beyond(self.claims.outgrown);
-            let covered = reported.min(heard_claims(load) + moved.into()).share_of(reported);
+            let claimed = heard_claims(load) + moved.into();
+            if !reported.exceeds(claimed).any() {
+                return holdings;
+            }
+            let covered = reported.min(claimed).share_of(reported);
             for Holding { headroom, outdated, .. } in &mut holdings {
                 [*headroom, *outdated] = [*headroom, *outdated].map(|it| (Swing::from(it) * covered).into());
             }
@@ -198,4 +202,31 @@ impl CountedDevices {
 fn heard_claims(Load { joined, .. }: &Load) -> Swing {
     let unheard = [joined.telling, joined.quiet, joined.gone].into_iter().map(|it| it.headroom).sum();
     joined.counted.beyond(unheard).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::power::Headroom;
+    use nordlicht_wire::{Claim, Wait};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_waits_are_those_of_the_latest_claims() {
+        let (mut rng, mut devices) = (SmallRng::seed_from_u64(1), CountedDevices::default());
+        for _ in 0..200 {
+            let mut claims = Claims::default();
+            for _ in 0..rng.random_range(0..3) {
+                let claim = Claim { wait: Wait::ALL[rng.random_range(0..4)], ..Claim::default() };
+                let headroom =
+                    Headroom { up_w: rng.random_range(0..9000), down_w: rng.random_range(0..9000) };
+                claims.headroom[0] += headroom;
+                claims.add_waiting(&claim, headroom);
+            }
+            devices.set_claims(&claims);
+            assert_eq!(*devices.waits(), devices.claimed_waits());
+        }
+    }
 }
