@@ -24,6 +24,8 @@ pub struct Call {
     pub full_response_w: i64,
     /// The frequency against which devices check the response.
     pub answers_mhz: u16,
+    /// The lowest and the highest that this can be.
+    span_mhz: (u16, u16),
     /// What FFR asks, if it has fired and still gives. Its hold may run into a quarter that has sold less of it, or none.
     ffr_w: Option<i64>,
     /// The dispatch or the stream's setpoint, as far as there is room for it, and the size of the rest.
@@ -78,6 +80,7 @@ impl Call {
             response_w,
             full_response_w: if response_w < 0 { committed.response_w(u16::MAX) } else { most_up_w },
             answers_mhz: frequency_mhz.clamp(lowest_mhz, highest_mhz),
+            span_mhz: (lowest_mhz, highest_mhz),
             ffr_w: ffr.map(|(ffr, _)| ffr.asked_w),
             dispatch_w,
             withheld_w: (asked_w.unwrap_or(0) - dispatch_w.unwrap_or(0)).abs(),
@@ -111,6 +114,7 @@ impl Call {
         Self {
             droop: led(self.droop.into(), droop.activation(aim_mhz).into()) as i16,
             response_w: self.response_w - present_w + led(present_w, self.committed.response_w(aim_mhz)),
+            answers_mhz: aim_mhz.clamp(self.span_mhz.0, self.span_mhz.1),
             ..self
         }
     }

@@ -233,3 +233,9 @@ fn a_lead_moves_a_response_but_starts_none_reverses_none_and_fires_no_ffr() {
     assert_eq!(fcr_n, [(0, 540), (0, 0), (0, 0)]);
     assert_eq!(led(&[(Product::Ffr, 5)], 49_602, -5), (0, 0));
 }
+
+#[test]
+fn a_led_response_names_the_frequency_that_it_answers() {
+    let answers = |mhz| Plant::selling(&[], 1).step(mhz).led_by(-4, Droop::default()).answers_mhz;
+    assert_eq!([49_900, 49_802, 49_700].map(answers), [49_896, 49_800, 49_800]);
+}
