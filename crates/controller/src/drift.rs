@@ -28,8 +28,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// So after a turn of this size, a drift is led only once the estimate has ranged this far,
 const TURN_MHZ: i32 = 5;
 const LARGE_SWING_MHZ: i32 = 110;
-/// and the estimate wanders only within this.
-const NOISE_MHZ: i32 = 15;
+/// and an estimate that has swung by this much does not wander.
+const NOISE_MHZ: i32 = 12;
 /// Less than a meter's noise.
 const LEAD_MHZ: i32 = 4;
 /// In a drift this fast, the estimate is itself over 1 mHz behind.
@@ -146,11 +146,17 @@ impl Drift {
         let ahead = |change: &(Mono, u16)| (i32::from(change.1) - self.estimate_mhz) * course.mhz().signum();
         let mut earlier = self.past.iter().filter(|change| now.since(change.0) >= course.stretch);
         earlier.any(|change| ahead(change) >= TURN_MHZ - course.mhz().abs())
-            && self.has_stayed_within(LARGE_SWING_MHZ)
+            && self.past.iter().all(|change| ahead(change).abs() < LARGE_SWING_MHZ)
     }
 
-    fn has_stayed_within(&self, mhz: i32) -> bool {
-        self.past.iter().all(|change| (i32::from(change.1) - self.estimate_mhz).abs() < mhz)
+    /// The lesser of the estimate's greatest rise and its greatest fall.
+    fn swing_mhz(&self) -> i32 {
+        let (mut lowest, mut highest, mut rise, mut fall) = (u16::MAX, 0, 0, 0);
+        for &(_, mhz) in &self.past {
+            (lowest, highest) = (lowest.min(mhz), highest.max(mhz));
+            (rise, fall) = (rise.max(mhz - lowest), fall.max(highest - mhz));
+        }
+        rise.min(fall).into()
     }
 
     fn wanders(&self, now: Mono) -> bool {
@@ -158,7 +164,7 @@ impl Drift {
         let (first_mhz, last_mhz) = (self.mhz_ago(now, from), self.mhz_ago(now, until));
         let between = self.past.iter().filter(|change| (until..from).contains(&now.since(change.0)));
         (self.estimate_mhz - self.mhz_ago(now, STIR.1)).abs() < STIR.0
-            && self.has_stayed_within(NOISE_MHZ)
+            && self.swing_mhz() < NOISE_MHZ
             && between.map(|it| it.1.into()).chain([first_mhz]).any(|mhz| (mhz - last_mhz).abs() >= least_mhz)
     }
 }
