@@ -18,9 +18,9 @@ pub const OVERDUE: Duration = Duration::from_millis(345);
 /// The period while a feeder is limited: its activation follows its load six times a second.
 const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 /// Between changes, while the frequency keeps moving.
-const CHANGE_GAP: Duration = Duration::from_millis(40);
-/// A smaller change of the activation waits for a renewal. It is 4 mHz under the default law.
-const LEAST_CHANGE: u16 = 22;
+const CHANGE_GAP: Duration = Duration::from_millis(20);
+/// A smaller change of the activation waits for a renewal. It is 2 mHz under the default law.
+const LEAST_CHANGE: u16 = 11;
 /// A larger change is no part of a drift. It is what 1 Hz a second adds within that gap, with a digest to spare.
 const LARGEST_DRIFT: u16 = 170;
 /// While the estimate moves this much inside the deadband, the true frequency may be ahead of it and outside.
@@ -146,7 +146,7 @@ impl Pace {
             // A step may show in stages. The rest of it goes at once, if the first stages may be the lesser half. A
             // steady ramp adds less than this within the gap.
             Some(change) => match now.since(changed_at) {
-                since if since < CHANGE_GAP / 6 => change > changed_by / 2,
+                since if since < CHANGE_GAP / 3 => change > changed_by / 2,
                 since => since >= CHANGE_GAP || change > changed_by,
             },
             None => last
