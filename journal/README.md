@@ -43,6 +43,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Servers 1.5 times as cheap: a miss](servers-against-0.5.md)
 - [Where an aggregator's time goes](aggregator-cost.md)
 - [Fewer wakings, and the order of a step's copies](wakings-are-not-the-cost.md)
+- [Leading a drift](leading-a-drift.md)
+- [Relays and controllers wait for memory](cold-feeders.md)
 
 ## Devices
 
