@@ -68,7 +68,7 @@
 - [way-back-drops-readings-unmarked](bugs/way-back-drops-readings-unmarked.md): all readings that were acked since the upgrade were gone, and nothing said so.
 - [wrong-hour-stays-for-months](bugs/wrong-hour-stays-for-months.md): Marked, and now an assumption.
 
-## Fixed or closed (1000)
+## Fixed or closed (1001)
 
 - [abandoned-order-undoes-later](bugs/abandoned-order-undoes-later.md): a dispatch of +30 kW waited at a cut-off aggregator, which missed the sender's close.
 - [abandoned-test-returns-after-resume](bugs/abandoned-test-returns-after-resume.md): an emergency stop makes `prequalify` exit 2.
@@ -577,6 +577,7 @@
 - [outdated-memo-revives-token](bugs/outdated-memo-revives-token.md): an admin's token was revoked after the backup, while one gateway of three was down.
 - [outgoing-block-keeps-device-from-tunnel](bugs/outgoing-block-keeps-device-from-tunnel.md): A battery behind the agent follows a setpoint.
 - [outgrown-park-doubles-dispatch](bugs/outgrown-park-doubles-dispatch.md): a park's output rose from 95 to 105 kW, past the default rating.
+- [outsider-misjudges-megawatts](bugs/outsider-misjudges-megawatts.md): Two false alarms are fixed, and two findings are not traced.
 - [outsized-park-stays-overloaded](bugs/outsized-park-stays-overloaded.md): It came with the fix of wrong-unit-curtails-feeder.
 - [outsized-park-waits-for-its-hello](bugs/outsized-park-waits-for-its-hello.md): It remained of lost-report-hides-outsized-park, and was found by reading.
 - [own-check-pauses](bugs/own-check-pauses.md): seeds 1034589 and 1087540, in which a device acted the wrong way for just over 300 ms.
