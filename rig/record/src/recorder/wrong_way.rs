@@ -175,17 +175,20 @@ impl WrongWays {
 
     #[inline(never)]
     fn go_through(&mut self, device: usize, now: Micros) {
-        let Acting { mut since, wrong_from, order, honest, zone, .. } = self.devices[device];
-        let Zone { bounds, right } = &self.zones[usize::from(zone)];
-        if wrong_from == RIGHT && right[rank(order)].contains(&since) {
-            since = right[rank(order)].end;
-        }
-        let mut place = bounds.partition_point(|bound| bound.0 <= since) - 1;
+        let Acting { mut since, order, honest, zone, .. } = self.devices[device];
+        let mut place = None;
         while since < now {
-            let (acting, bounds) = (&mut self.devices[device], &self.zones[usize::from(zone)].bounds);
-            place += bounds[place + 1..].iter().take_while(|next| next.0 <= since).count();
-            let until = bounds.get(place + 1).map_or(now, |next| next.0.min(now));
-            if honest && !bounds[place].1.contains(&order) {
+            let Zone { bounds, right } = &self.zones[usize::from(zone)];
+            // A time in which the order was right is passed in one step, since a drift brings new bounds every millisecond.
+            let (is_right, until) = if right[rank(order)].contains(&since) {
+                (true, right[rank(order)].end)
+            } else {
+                let place = place.get_or_insert_with(|| bounds.partition_point(|bound| bound.0 <= since) - 1);
+                *place += bounds[*place + 1..].iter().take_while(|next| next.0 <= since).count();
+                (bounds[*place].1.contains(&order), bounds.get(*place + 1).map_or(now, |next| next.0))
+            };
+            let acting = &mut self.devices[device];
+            if honest && !is_right {
                 acting.wrong_from = acting.wrong_from.min(since);
             } else if acting.wrong_from != RIGHT {
                 self.end_stretch(device, since);
