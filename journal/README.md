@@ -33,6 +33,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [What the designs of 0.6 cost](cost-of-0.6.md)
 - [Where the time goes, with 4 million devices](where-the-time-goes.md)
 - [Drills that start old](aged-drills.md)
+- [What age costs a gateway](sealing-by-groups.md)
 - [The cipher for several keys at once](cipher-for-many-keys.md)
 - [Prefetches that the processor drops](dropped-prefetches.md)
 - [Halving the gateway again: a miss](gateway-trains.md)

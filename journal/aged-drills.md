@@ -19,7 +19,8 @@ So a machine with 55 GB holds neither, and the scenario says how many seconds of
 A shorter horizon makes the ledgers and the refill smaller in proportion.
 
 With 572,000 devices and 760 s, on 6 cores of a shared Xeon (model 207), the drill wrote 12 GB in 25 s. The gateways had opened their logs after 6 s more, and the aggregators had all windows after another 5.
-Reading all back took 16 s. The writing is at most 70 ns of processor time for each reading, with the judge's sums.
+`real-day` with 300,000 devices, a whole horizon and a period of 120 s passed there, with 2.8 GB refilled. It was not played at full size for this entry.
+Reading the 12 GB back took 16 s. The writing is at most 70 ns of processor time for each reading, with the judge's sums.
 
 ## The options
 
@@ -43,3 +44,24 @@ The aggregators get no files. They recover the horizon from the gateways' ledger
 - The past is calm, with a reading of every device in every window, and no stragglers.
 - A gateway's peak of memory is that of its start, when it compares and publishes the whole horizon.
 - Gateways have no power and aggregators no commands of that time.
+- Owners lack the [prints](sealing-by-groups.md#the-memory) of the past, as after a restart, and read the log if a device asks. That is 146 MB less for each gateway at full size.
+
+## Against real time
+
+`drills/aged.toml` has 40,000 devices and four gateways, of which one loses its disk for 15 s. The same cluster ran for 24 minutes before that fault, which came at the same point of a period.
+Both ran on crowded cores, where processor times move by tens of percent. The long run was safe, but void, and devices reverted when the machine stalled.
+
+| | Aged in real time | Started old, two runs |
+|---|---|---|
+| The period's files, MB | 34.1 and 34.8 | 33.4 and 34.1 |
+| Bytes a reading in all files | 3.06 | 3.07 |
+| A gateway before the death, MB | 123 | 114, 116 |
+| A survivor after the refill, MB | 195 | 171, 187 |
+| An aggregator, MB | 140 | 115, 113 |
+| The survivors' processor time in the 6 s before the death, s | 0.46 | 0.39, 0.40 |
+| In the 15 s of its absence | 2.5 | 1.8, 1.8 |
+| In the 8 s after its return | 6.1 | 3.2, 3.7 |
+| On one copy, s | 23.6 | 25.6, 24.7 |
+
+The two take the same course: the period is sealed at a pace until the restart, then at once, with a second, short file. The cluster that had really aged spent more, above all after the return, and why was not found out.
+So take a drill that starts old for a lower bound on that work.
