@@ -49,10 +49,20 @@ At 0.1 ns each, that is 13 ns for a command, or 85 for a reading.
 | Change, by its commit's subject | Its own gain |
 |---|---|
 | "Keep a shard's commands parsed" | Not timed alone. Parsing had 7 ns in the drill's profile |
-| "Give a device its waiting commands as one series", with the row above | **Drill: from 1,362 ns a reading to 813, 905 and 938.** Calm: 502 before, and 454, 539 and 504 after. The old build ran once |
+| "Give a device its waiting commands as one series", with the row above | **Drill: from 1,362 ns a reading to 813, 905 and 938.** Calm: 502 before, and 454, 539 and 504 after. Two later alternate pairs, with the next two changes too: 1,394 and 1,363 before, and 930 and 867 after |
 | The three parts of that, from the profiles | Device, appliance and counting: 522 to 254. The walk for the wrong way: 119 to none |
 | "Let the rounds of a sweep share their series" | Shard: the commands' functions went from 289, 301 and 325 ns to 262, 264 and 304. The drill doesn't show it: 925 against 938, with the next row too |
 | "Read a drifting frequency without a call" | Shard: sampling with the meter went from 71, 59 and 70 ns to 50, 53 and 68 |
+
+With 60,000 devices and those changes, the recorded event's lag went from 21 ms to 5.3 in one run, which is still void.
+
+## A burst at a ramp's start
+
+With the series and the slower pace, `drills/ramp.toml` was still void with 4 million devices on a Zen 3, at 132 and 198 ms. A steady drift had hidden a cause, which a profile by half seconds of a twelfth of that drill showed.
+In the ramp's first half second, `go_through` took 270 of 930 ns a reading, and hardly any later. Every device had been wrong for 40 ms at the step before. Its next change ended that stretch, and then walked through each millisecond of the ramp so far.
+All do that within one window, which I estimate at 150 ms of 18 cores.
+
+"Pass an order's right time in one step, after a wrong one too" took that change **from 791 to 816 ns down to 15**, in three runs of the recorder alone with 300,000 devices. No drill was run with it for this entry.
 
 ## Why it is no kinder
 
