@@ -40,7 +40,8 @@ With 800 feeders and 120,000 devices. The changes were in one build, so each one
 | A relay loads 16 feeders and their seats at a time. All of the reception's own code, three pairs | 53.5 | 50.5 |
 
 Controllers as a whole went from 164 and 170 to 162 and 165, which left them 4% above 3c1b3888. So **the regression is only partly won back** with small feeders. Relays as a whole did not change measurably.
-"Spare two more copies on the way of returns and loads" came after these runs. It aims at 3 that `memmove` had gained and 2.4 in capping loads, and was not timed.
+"Spare two more copies on the way of returns and loads" came after these runs. It aims at 3 that `memmove` had gained and 2.4 in capping loads, and was not timed alone.
+One pair with it had controllers at 136 for 132 in 3c1b3888, and relays at 181 for 176.
 
 Late decoding gains nothing with such small feeders, whose claims seldom change. At full size a feeder has eight hellos in each round, so nearly every return is new.
 The three controllers then decoded 144,000 claims a second, and now 38,000. At the 0.3 µs measured here that is 30 thousandths of a core, or 1.5 ns a reading. That is arithmetic, and was not measured.

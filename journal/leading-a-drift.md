@@ -122,6 +122,9 @@ One run each, one after the other, except that the last three pairs ran side by 
 In the ramp, the relays' sending fell from 43 to 20 thousandths of a core. The servers' whole cost could not be compared so, since the machine's other work moved it by a tenth from run to run.
 `island` had a nadir of 49.924 Hz for 49.921, in two runs each. Its late swing was 4.2 and 4.0 mHz, for 4.2 and 2.4.
 
+With the guard, but before "Repeat late in a drift that has not turned", the ramp took 11.3 commands a second with a lag of 25 ms, and the event 30 with 36 ms.
+The island with 230 ms of extra delay then swung by 24.4 mHz for 24.6, and its nadir was 49.876 Hz for 49.873.
+
 ## What stands in the way
 
 - **Fast drifts have no lag to spare.** At 400 mHz/s and in a swing of 1.4 s, lag is 55 to 65 ms with commands 20 ms apart. A lead of over 5 mHz would help, but overshoots at each turn.
