@@ -63,3 +63,22 @@ Two guesses, from reading. The test takes its first figures 2 s after their wind
 
 `the_drill_disk_agrees_with_the_model_before_and_after_a_power_cut` failed in one CI run of three, since its port was still in use. It starts a node 60 times on one port, each just after dropping the last.
 The likely cause, which is not confirmed, is a child that another test had forked, and that held the socket until its `exec`. The tests' `start` now waits for the port. Their checks are unchanged.
+
+## A failure without a name
+
+One run of CI failed in the Rust tests, and only the end of its log was kept. **Which test failed is not known.** `.ci/run` now ends with the names and messages, and gives the tests a network of their own.
+
+Each binary with clocks or sockets was then played again and again with 16 threads, on six crowded cores of a Xeon (model 207). The tests were told that they had 16 cores, so four clusters ran at once as in CI.
+Some runs had stalls of all processes for 0.3 to 0.6 s, some had stalls of a few, and about half had a release build in place of the unoptimised one.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `a_busy_link_costs_no_command` | 1 of about 50 | [A margin of 3 ms](changed-tests/busy-link.md), five times in each run. It is the likeliest of these to have failed in CI |
+| `a_node_that_cannot_have_it_says_why_…` | 2 of the first 10, with several copies at once | [A bug](bugs/xdp-wait-uses-up-locked-memory.md) |
+| `reserve_and_delivery_match_…` | 1 of 12 with a release build | [It judged a window from before its order](changed-tests/reserve-under-a-limit.md) |
+| The same | Once, with gaps of seconds in its windows | Starved cores left no event whole, and the test demands one response time. That stays |
+| Two of the drills | In 2 runs of 17 | Devices reverted while acks took 1.4 to 2.4 s, on cores that eight or more clusters shared. That stays |
+
+Nothing else failed, in 20 to 25 runs each of `api` and `orders`, 10 to 17 of the other binaries with clusters, and 36 of `simulator`. So a test that fails one run in twenty may well be left. After their mends, the runtime's tests passed about 70 runs.
+
+**Wrong guess:** that the tests which had changed last were to blame. Those of a restore passed over 30 further runs. All three causes were in older tests, and one needed a faster build rather than a slower machine.
