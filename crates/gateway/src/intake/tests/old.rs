@@ -202,7 +202,7 @@ fn a_batch_that_spans_stretches_gaps_and_saved_readings_has_each_new_one_acked_o
 
 #[test]
 fn a_flood_of_replays_is_shed_unopened_and_the_new_readings_among_them_are_kept() {
-    for (has_rested, trains) in [(false, 1), (false, 6), (true, 6)] {
+    for (has_rested, trains) in [(false, 1), (false, 6), (true, 1), (true, 6)] {
         let mut bench = bench();
         let replays =
             Vec::from_iter((0..200).map(|it| sealed(reading(it % 10, 20_000 + 200 * i64::from(it)))));
