@@ -61,3 +61,16 @@ while a shard is busy or its devices lack acks. Boots that had been held back us
 A first pace was 20,000, with three of four cores for the simulator. That left sixteen nodes one core, which the relays filled with hellos. The gateways starved, and the start collapsed as of old.
 
 `drills/starved-gateways.toml` now starves the gateways on purpose, which the old ranks did by accident.
+
+## Drills without faults
+
+After [series](series.md) and [the lead](leading-a-drift.md), a recorded loss of supply was still void with 4 million devices, while a third of the machine was idle. Its fall lasts 1.5 s, which is longer than spare threads may help.
+These are one run each of e0fe49bb, on 32 idle vCPUs of a Xeon (model 207).
+
+| The simulator's cores | A spare thread saves up | The simulator's lag p99, ms | Verdict |
+|---|---|---|---|
+| 18 | 0.3 s | 16.7 | Void |
+| 18 | 1 s | 7.7 | Void |
+| **20** | 0.3 s | 2.2 | Pass |
+
+The servers take about 6 cores there, but 11 in the storm of `real-day`, where 20 cores for the simulator had done harm. So only a drill without faults gives it 20. The servers then have fewer cores than before, so the drill is no kinder to them.

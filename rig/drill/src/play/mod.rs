@@ -74,6 +74,7 @@ impl Part {
             &scenario.cores,
             &self.nodes,
             Threads::of(&scenario.fleet, &self.feeders),
+            !scenario.faults.is_empty(),
         )
         .with_context(|| name.clone())
     }

@@ -11,8 +11,10 @@ use nordlicht_simulator::Threads;
 const FIRST: u8 = 0;
 const SECOND: u8 = 5;
 const LAST: u8 = 12;
-/// The simulator's share of crowded cores. A bundled device costs it a little more than all servers together.
-const SIMULATOR_SIXTEENTHS: usize = 9;
+/// The simulator's share of crowded cores. After a fault the servers need nearly as much as the simulator.
+const SIXTEENTHS_WITH_FAULTS: usize = 9;
+/// Without faults the servers need under a third of the cores, and a fast drift doubles only the simulator's work.
+const SIXTEENTHS_WITHOUT_FAULTS: usize = 10;
 
 /// Where one process runs. The default is wherever its parent does.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -78,7 +80,13 @@ enum Crowding {
 
 impl Machine {
     /// Deals the cores out to the groups that have any of `nodes`. The simulator would like `threads`.
-    pub fn share(all: Vec<usize>, groups: &[CoreGroup], nodes: &[NodeId], threads: Threads) -> Result<Self> {
+    pub fn share(
+        all: Vec<usize>,
+        groups: &[CoreGroup],
+        nodes: &[NodeId],
+        threads: Threads,
+        has_faults: bool,
+    ) -> Result<Self> {
         let members = |group: &CoreGroup| -> Vec<_> {
             nodes.iter().copied().filter(|node| group.roles.contains(&node.role)).collect()
         };
@@ -104,7 +112,8 @@ impl Machine {
         } else if 2 * threads.direct > threads.all || shared.len() == 1 {
             Crowding::Ranked
         } else {
-            Crowding::Divided((SIMULATOR_SIXTEENTHS * shared.len() + 7) / 16)
+            let sixteenths = if has_faults { SIXTEENTHS_WITH_FAULTS } else { SIXTEENTHS_WITHOUT_FAULTS };
+            Crowding::Divided((sixteenths * shared.len() + 7) / 16)
         };
         Ok(Self { usable, crowding, all, reserved, shared })
     }
@@ -160,11 +169,12 @@ mod tests {
             &[group(Role::Gateway, 1), group(Role::Relay, 2)],
             nodes,
             Threads::default(),
+            true,
         )
     }
 
     fn crowded(cores: usize, direct: usize, nodes: &[NodeId]) -> Machine {
-        Machine::share((0..cores).collect(), &[], nodes, Threads { all: 100, direct }).unwrap()
+        Machine::share((0..cores).collect(), &[], nodes, Threads { all: 100, direct }, true).unwrap()
     }
 
     #[test]
@@ -185,6 +195,15 @@ mod tests {
         }
         assert_eq!(crowded(32, 10, &[relay]).spare_cores(), Vec::from_iter(5..14));
         assert_eq!(crowded(8, 10, &[]).simulator().cores.len(), 8, "this host has no server");
+    }
+
+    #[test]
+    fn without_faults_the_simulator_has_more_cores_and_the_servers_still_have_some() {
+        let (nodes, threads) = ([Role::Gateway.node(0)], Threads { all: 100, direct: 0 });
+        let left = |cores| {
+            Machine::share((0..cores).collect(), &[], &nodes, threads, false).unwrap().for_servers().len()
+        };
+        assert_eq!([2, 3, 4, 8, 32].map(left), [1, 1, 2, 3, 12]);
     }
 
     #[test]
