@@ -1,6 +1,6 @@
 # A second reader's verdict on the quicker rig
 
-A model that wrote none of these changes read all that changed from 33c32d6f to "Record the search for the test that failed in CI" in `rig/`, `planted/`, `audit/`, `.ci/` and `drills/`, and in any existing test.
+A model that wrote none of these changes read all that changed from 33c32d6f to "Give the simulator two more cores of 32 in drills without faults" in `rig/`, `planted/`, `audit/`, `.ci/` and `drills/`, and in any existing test.
 It also read the device's changes, since the simulator runs that code. The verdicts come from the code. Only the planted bugs and one changed test were played.
 
 No link has less delay, loss, duplication or reordering, and no meter is better. No allowance of the judge has grown for a scenario that could be written before. `planted/` is unchanged.
@@ -56,6 +56,7 @@ No link has less delay, loss, duplication or reordering, and no meter is better.
 | The judge's `storage.rs` | `copied_bytes` has the refilled spans | It is only a figure |
 | The judge's tests `stage.rs`, `past.rs` and `violations.rs` | New calls, and new tests | The same demands |
 | `rig/drill`: `play/past/`, `read_back.rs`, `claims.rs`, `watch.rs`, `servers.rs`, `run/`, `hosts/` and `rig/mod.rs` | It writes the logs, and waits longer | Only with `unsealed`. Without it, every wait and query is as before |
+| `rig/drill`: `rig/machine.rs` and its tests, `play/mod.rs` | Without faults the simulator has ten sixteenths of crowded cores, for nine | Harder for the servers, which have 12 of 32 for 14. The limit on the simulator's lag is the same, and the existing tests keep the former share. Such drills' figures from before and after have different cores |
 | `rig/scenario`, and its test `language.rs` | `unsealed` and `clears_marks` | Both are off by default |
 | `drills/` | Four new scenarios and a script | No existing one changed |
 | `rig/deterministic`: `gateway/costs.rs`, `story/operator.rs`, `tests/stories.rs` | An old reading costs 143 for 85, a new field, and one more kept seed | Harder |
