@@ -1,6 +1,7 @@
 //! Three [`nordlicht_coordinator::Coordinator`]s in simulated time, over a perfect log, with model gateways.
 
 mod balance;
+mod cold_start;
 mod confirmations;
 mod disk;
 mod enrolment;
