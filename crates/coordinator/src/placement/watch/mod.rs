@@ -141,16 +141,10 @@ impl Watch {
         unheard: &[NodeId],
     ) -> Conditions {
         let mut conditions = Conditions::nominal(&cluster.map, &cluster.roster);
-        // After a cold start, most gateways may still be opening their logs.
-        let is_starting =
-            2 * unheard.iter().filter(|it| it.role == Role::Gateway).count() > conditions.gateways.len();
         let readiness = |node: NodeId, by_map: Readiness, absence: Duration| {
             let change = changes.iter().find(|(changed, _)| *changed == node);
             let state = change.map(|&(_, running)| (running, Some(now))).or(self.running.get(&node).copied());
             match state {
-                _ if is_starting && node.role == Role::Gateway && unheard.contains(&node) => {
-                    Readiness::Unsure
-                }
                 Some((true, Some(since))) if now.since(since) < ARRIVAL => Readiness::Unsure,
                 Some((false, Some(since))) if now.since(since) < absence => Readiness::Unsure,
                 Some((false, _)) => Readiness::Gone,
