@@ -27,9 +27,9 @@ const STUCK: Duration = Duration::from_millis(3000);
 /// The same, if most gateways were full, and it too. It is then probably just behind, and they can't take its feeders.
 const STUCK_IN_OVERLOAD: Duration = Duration::from_secs(15);
 /// How long a node has to appear after this coordinator starts, and a gateway to recover after it does.
-const START_UP: Duration = Duration::from_secs(15);
+const START_UP: Duration = Duration::from_millis(3000);
 /// Once most gateways work, devices wait for the others. Those then get only this long after the last that appeared.
-const STRAGGLING: Duration = Duration::from_secs(15);
+const STRAGGLING: Duration = Duration::from_millis(1000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
 
