@@ -2,10 +2,11 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (47)
+## Open (48)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [cloud-ends-dispatch](bugs/cloud-ends-dispatch.md): Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun.
+- [cold-start-crowds-first-gateways](bugs/cold-start-crowds-first-gateways.md): an old cluster whose servers all started together did not come up.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [drain-reverts-slow-region](bugs/drain-reverts-slow-region.md): each of 24 regions has one battery with a meter of 2.4 s.
 - [drift-expires-commands](bugs/drift-expires-commands.md): with no fault, sites 16 ms apart, and clocks that drift by the permitted 1,000 ppm each way, 9 of 48 steps took up to 712 ms.

@@ -62,6 +62,6 @@ fn the_feeders_of_gateways_that_never_start_go_to_the_few_that_do() {
 fn known_cold_start_crowds_first_gateways() {
     let (moves, growth) = start_cold(0);
     let outcome = format!("{moves} moves, and a gateway held {growth:.1} times its share");
-    assert!(growth < 8.0, "it has got worse: {outcome}");
+    assert!(growth < 4.5, "it has got worse: {outcome}");
     assert!(moves == 0, "known issue: {outcome}");
 }
