@@ -2,7 +2,7 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (48)
+## Open (50)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [cloud-ends-dispatch](bugs/cloud-ends-dispatch.md): Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun.
@@ -27,6 +27,7 @@
 - [marks-outlast-restart-of-both](bugs/marks-outlast-restart-of-both.md): after both gateways of a feeder have restarted together, some answers stay `stale` for longer than the 3 s that the checks allow.
 - [marks-wait-for-refill](bugs/marks-wait-for-refill.md): after a busy gateway's death, its feeders' last windows stay `stale` for longer than the 3 s that the judge allows.
 - [misled-relay-misdates-first-devices](bugs/misled-relay-misdates-first-devices.md): a relay starts while no device runs, and what it sends to all other servers takes 0.4 s.
+- [misled-relay-misdates-readings](bugs/misled-relay-misdates-readings.md): a relay restarted behind a delay of 0.45 s in one direction.
 - [mostly-offline-feeder-stays-overloaded](bugs/mostly-offline-feeder-stays-overloaded.md): It is a cost of allowing for silent devices.
 - [newcomers-dip-full-feeder](bugs/newcomers-dip-full-feeder.md): It is the price of newcomers-overload-beside-lost-link.
 - [newcomers-overshoot-dispatch](bugs/newcomers-overshoot-dispatch.md): a dispatch went over 140% in 33 of 7,000 regions, to at most 164%.
@@ -38,6 +39,7 @@
 - [scattered-liars-gain-by-stall](bugs/scattered-liars-gain-by-stall.md): The manual then listed it as an assumption, although it promises that a quarter of liars moves nothing.
 - [seldom-meters-swing-feeder](bugs/seldom-meters-swing-feeder.md): a region has only eight chargers, which send values every 5 s, all in step.
 - [several-returned-logs-stay-marked](bugs/several-returned-logs-stay-marked.md): The fix of returned-readings-stay-marked leaves it.
+- [shared-followers-double-forced-move](bugs/shared-followers-double-forced-move.md): after a forced move, two followers with `--share 1/2` and `2/2` delivered 119 and 123 readings twice, in 2 runs of 2.
 - [site-loss-late](bugs/site-loss-late.md): Behind concentrators it no longer shows.
 - [slow-hellos-expire-later-commands](bugs/slow-hellos-expire-later-commands.md): for 40 s, what devices send to relays takes 85 ms longer, with sites 20 ms apart.
 - [slow-inverter-only-reports](bugs/slow-inverter-only-reports.md): It is the cost of starves-its-meter.
@@ -471,7 +473,6 @@
 - [misled-aggregator-shows-short-windows](bugs/misled-aggregator-shows-short-windows.md): an aggregator restarted while what it got from the other servers took 0.4 s.
 - [misled-coordinator-lets-old-resume-undo-stop](bugs/misled-coordinator-lets-old-resume-undo-stop.md): Cause: a coordinator that starts while the others' messages reach it late is up to 250 ms behind.
 - [misled-gateway-shows-short-windows](bugs/misled-gateway-shows-short-windows.md): a gateway restarted while what it sent to the other servers took 0.4 s.
-- [misled-relay-misdates-readings](bugs/misled-relay-misdates-readings.md): a relay restarted behind a delay of 0.45 s in one direction.
 - [missed-stop-unmarked](bugs/missed-stop-unmarked.md): for 1.9 s after a confirmed stop, an aggregator that was cut off showed the fleet as armed, with `settings_stale: false`.
 - [missed-token-rotations-lock-node](bugs/missed-token-rotations-lock-node.md): The fix of repeated-token-rotation-blocks-stop had left it.
 - [mistyped-row-between-quotes](bugs/mistyped-row-between-quotes.md): an enrolment passed over the row `2,O,south"` in silence, when the row above had left a quotation mark open.
@@ -878,6 +879,7 @@
 - [slow-sealing](bugs/slow-sealing.md): twelve seeds ended with one copy of some readings.
 - [slow-time-tag-refuses-setpoint](bugs/slow-time-tag-refuses-setpoint.md): A regression of the fix of stalled-station-replaces-newer: 0.5.0 is right.
 - [slow-transfers-never-end](bugs/slow-transfers-never-end.md): by reading, a snapshot or an upload on a slow link started over for ever.
+- [slow-votes-set-relay-back](bugs/slow-votes-set-relay-back.md): relays that restarted behind an evenly slow link set the devices' clocks back, and the readings had no mark.
 - [slow-writes-fall-short](bugs/slow-writes-fall-short.md): a battery that takes 0.6 s for each write gave less than it offered.
 - [slow-writes-keep-reserve](bugs/slow-writes-keep-reserve.md): An inverter answers reads at once, and takes 1.2 s for a write.
 - [small-feeders-flap](bugs/small-feeders-flap.md): after a site was lost for good, three gateways were left with feeders of 9,600, 7,200, 4,800 and 2,400 devices, and sixteen of 1 to 100.

@@ -25,6 +25,6 @@ so an order that was decided just after another's gets 412. Windows of a gateway
 
 **Left.**
 
-- A relay with a vague time [learns a better one from its devices](bugs/misled-relay-misdates-readings.md). [Without running devices](bugs/misled-relay-misdates-first-devices.md) it still misdates readings by up to 250 ms.
+- A relay whose vague time is behind learns a better one from its devices. [If it is ahead](bugs/misled-relay-misdates-readings.md), or [without running devices](bugs/misled-relay-misdates-first-devices.md), it still misdates readings by up to 250 ms.
 - An order without `Given-At` or `If-Match` had only the earliest date, until [its coordinator got both](bugs/misled-aggregator-lets-order-be-overtaken.md).
 - Controllers age gateways' loads, and aggregators rank each other's answers, by their plain times, with margins of 200 ms and more.

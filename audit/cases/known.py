@@ -16,6 +16,7 @@ WORST = {
     "live-streams-take-gigabytes": 3100,
     "marks-wait-for-refill": 11,
     "misled-relay-misdates-first-devices": 250,
+    "misled-relay-misdates-readings": 250,
     "restarting-relays-revert-devices": 400,
     "seldom-meters-swing-feeder": 1.5,
     "slow-hellos-expire-later-commands": 24,

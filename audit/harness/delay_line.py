@@ -43,13 +43,24 @@ class DelayLine:
 
     def between(self, cluster: Deployment, senders: Iterable[str], receivers: Iterable[str]) -> None:
         """One way only. Devices and clients are not delayed."""
-        a, b = ("{ " + ", ".join(map(cluster.host, names)) + " }" for names in (senders, receivers))
-        rule = f"ip saddr {a} ip daddr {b} meta mark set 7"
-        table = f"table ip late {{ chain out {{ type route hook output priority 0; {rule}; }}; }}"
+        self._delay(f"ip saddr {hosts(cluster, senders)} ip daddr {hosts(cluster, receivers)}")
+
+    def around(self, cluster: Deployment, nodes: Iterable[str]) -> None:
+        """All that these nodes send and get, also to and from devices and clients."""
+        addresses = hosts(cluster, nodes)
+        self._delay(f"ip saddr {addresses}", f"ip daddr {addresses}")
+
+    def _delay(self, *matches: str) -> None:
+        rules = "; ".join(f"{match} meta mark set 7" for match in matches)
+        table = f"table ip late {{ chain out {{ type route hook output priority 0; {rules}; }}; }}"
         subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
     def end(self) -> None:
         subprocess.run(["nft", "delete", "table", "ip", "late"], check=True)
+
+
+def hosts(cluster: Deployment, nodes: Iterable[str]) -> str:
+    return "{ " + ", ".join(map(cluster.host, nodes)) + " }"
 
 
 def pass_on(tun: int, seconds: float) -> None:

@@ -19,5 +19,6 @@ If the devices learnt of the move only after the cut, it was 16.
 A reading whose stray came first has the old feeder in its row, where an export has the new one.
 
 **Left:** a reading comes twice if the follower restarts, or hasn't heard of the move, between the stray and the moment at which the cluster names the overstay, and the twin comes just then. The gap `forced` still names that time.
+It also comes twice if [different followers read the two feeders](shared-followers-double-forced-move.md).
 
 **Tests:** the case, and `restarted-follower-doubles-forced-move`. Both also demand a row for each acked reading.

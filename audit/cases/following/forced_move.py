@@ -8,7 +8,7 @@ import time
 
 from harness import Deployment, Fleet, wait_for, within
 from harness.api import now_ms
-from harness.follower import Follower, acked_until, compare, query
+from harness.follower import Follower, acked_until, compare, query, union
 from harness.network import cut, heal
 from harness.procedures import power_cut
 from harness.readings import pair
@@ -73,14 +73,15 @@ def forced_move_blocks_hour(stage: Stage) -> Wrong | None:
     return verdict(have_passed and runs[-1].code < 2, evidence)
 
 
-def judge_rows(cluster: Deployment, fleet: Fleet, follower: Follower) -> Wrong | None:
+def judge_rows(cluster: Deployment, fleet: Fleet, *followers: Follower) -> Wrong | None:
     """Each acked reading must have one row."""
     end = acked_until(cluster, fleet)
     time.sleep(10)
-    within(20, lambda: not compare(follower.table(), fleet.saved, end)[0])
-    lacking = compare(follower.table(), fleet.saved, end)[0]
-    twice = query(f"select max(caveats) from {follower.table()} group by device, time having count(*) > 1")
-    evidence = f"{len(twice)} readings have two rows, and {lacking} have none, with the gaps {follower.gaps()}"
+    within(20, lambda: not compare(union(followers), fleet.saved, end)[0])
+    lacking = compare(union(followers), fleet.saved, end)[0]
+    twice = query(f"select max(caveats) from {union(followers)} group by device, time having count(*) > 1")
+    gaps = [gap for follower in followers for gap in follower.gaps()]
+    evidence = f"{len(twice)} readings have two rows, and {lacking} have none, with the gaps {gaps}"
     return verdict(not twice and not lacking, evidence)
 
 
@@ -92,6 +93,19 @@ def follower_doubles_forced_move(stage: Stage) -> Wrong | None:
     follower.wait_for_rows()
     move(stage, cluster, fleet)
     return judge_rows(cluster, fleet, follower)
+
+
+@timed_case
+def shared_followers_double_forced_move(stage: Stage) -> Wrong | None:
+    """One follower reads the old feeder, and another the new one."""
+    cluster, fleet = started(stage, 0)
+    fleet.switch_on([15])
+    fleet.collect(5)
+    followers = [Follower(cluster, f"share-{share}", "--from", 0, "--share", f"{share}/2") for share in (1, 2)]
+    for follower in followers:
+        follower.wait_for_rows()
+    move(stage, cluster, fleet)
+    return judge_rows(cluster, fleet, *followers)
 
 
 @timed_case

@@ -18,8 +18,6 @@ const WAIT_FOR_A_SHORT_ROUND_TRIP: Duration = Duration::from_millis(300);
 const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds that are further apart may hide an error that slows the loop.
 const VAGUE_US: i64 = 20_000;
-/// A device's sample takes no longer to reach a relay, on the slowest links that are usual.
-const SLOWEST_DEVICE_US: i64 = 100_000;
 
 const _: () =
     assert!(SOURCE_LIFE.as_millis() > 3 * super::ECHOES.as_millis(), "a source outlasts two lost echoes");
@@ -101,12 +99,14 @@ impl Clock {
         }
     }
 
-    /// Most devices' clocks have shown `time` a moment ago. They stand in for a peer if this clock is clearly apart.
+    /// Most devices' clocks have shown `time` a moment ago. They stand in for a peer if this clock is clearly behind.
+    ///
+    /// They never set this clock back, because votes that a slow link has held up look just like a clock that is ahead.
     pub fn narrow_by_devices(&mut self, now: Mono, time: ClusterTime) {
         let low = offset(time, now);
-        let is_apart = |own: i64| !(-VAGUE_US..=SLOWEST_DEVICE_US).contains(&own.saturating_sub(low));
+        let is_behind = |own: i64| low.saturating_sub(own) > VAGUE_US;
         let has_peer = self.peer.is_some_and(|peer| now.since(peer.at) < SOURCE_LIFE);
-        if self.is_vague() && !has_peer && self.offset.is_some_and(is_apart) {
+        if self.is_vague() && !has_peer && self.offset.is_some_and(is_behind) {
             self.peer = Some(Bounds { low, high: low.saturating_add(VAGUE_US), at: now });
             self.steer(now, None);
         }
@@ -309,7 +309,7 @@ mod tests {
     }
 
     #[test]
-    fn devices_correct_a_lopsided_first_time_within_the_coordinators_bounds_and_leave_a_good_one() {
+    fn devices_correct_a_first_time_that_is_behind_and_late_votes_leave_a_good_one() {
         let error_ms = |up: u64, down: u64, devices_late_us: u64| {
             let mut clock = Clock::default();
             for now in (1_000_000..4_000_000).step_by(100_000) {
@@ -319,8 +319,10 @@ mod tests {
             }
             clock.time(Mono(4_000_000)).unwrap().0.abs_diff(START + 4_000_000) / 1000
         };
-        assert_eq!([error_ms(450_000, 0, 10_000), error_ms(0, 450_000, 10_000)], [11, 10]);
-        assert_eq!([error_ms(15_000, 15_000, 80_000), error_ms(15_000, 15_000, 900_000)], [0, 15]);
+        assert_eq!(error_ms(0, 450_000, 10_000), 10);
+        for (each_way, late) in [(15_000, 80_000), (15_000, 900_000), (80_000, 120_000), (150_000, 260_000)] {
+            assert_eq!(error_ms(each_way, each_way, late), 0, "votes that are {late} us late");
+        }
     }
 
     #[test]

@@ -31,7 +31,9 @@ impl Cause {
             Self::Lost => ("lost", "the cluster has lost readings of that time, or may have"),
             Self::Undone => ("undone", "a restore has undone that time, or the enrolment of some devices"),
             Self::Unchecked => ("unchecked", "no window is left to count that time's readings against"),
-            Self::Forced => ("forced", "a forced enrolment has left that time stale"),
+            Self::Forced => {
+                ("forced", "a forced enrolment has left that time stale, and may have doubled readings")
+            }
             Self::TimeUnsure => {
                 ("time_unsure", "the cluster has noticed only now that its clocks may be wrong")
             }
