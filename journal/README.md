@@ -207,6 +207,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Figures of release 0.2 on separate machines](scale-0.2.md)
 - [Separate machines, after the greetings were bounded](separate-machines-again.md)
 - [Four million devices in three sites](four-million-in-three-sites.md)
+- [The real day on separate machines](real-day-on-machines.md)
 - [Containers](containers.md)
 
 ## Testing
