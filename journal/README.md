@@ -31,7 +31,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes.md)
 - [A quicker build](build.md)
 - [What the designs of 0.6 cost](cost-of-0.6.md)
-- [Where the time goes, with 4 million devices](where-the-time-goes.md)
+- [Where the time goes, with 4 million devices](where-the-time-goes.md), and [on a real day](where-the-time-goes-on-a-real-day.md)
 - [Drills that start old](aged-drills.md)
 - [What age costs a gateway](sealing-by-groups.md)
 - [The cipher for several keys at once](cipher-for-many-keys.md)

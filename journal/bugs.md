@@ -2,11 +2,12 @@
 
 `journal/index-bugs` writes this page from each entry's first lines.
 
-## Open (50)
+## Open (53)
 
 - [aggregators-death-ends-slow-control](bugs/aggregators-death-ends-slow-control.md): both aggregators of a region with only slow meters die.
 - [cloud-ends-dispatch](bugs/cloud-ends-dispatch.md): Four solar inverters of 4 kW gave a dispatch of -1.6 kW, and then a cloud halved the sun.
 - [cold-start-crowds-first-gateways](bugs/cold-start-crowds-first-gateways.md): an old cluster whose servers all started together did not come up.
+- [cramped-disk-cramps-all](bugs/cramped-disk-cramps-all.md): It has no test, and no fix was tried.
 - [direct-step-takes-seconds](bugs/direct-step-takes-seconds.md): with 160,000 direct devices, a step after a site's loss took 5.2 s.
 - [drain-reverts-slow-region](bugs/drain-reverts-slow-region.md): each of 24 regions has one battery with a meter of 2.4 s.
 - [drift-expires-commands](bugs/drift-expires-commands.md): with no fault, sites 16 ms apart, and clocks that drift by the permitted 1,000 ppm each way, 9 of 48 steps took up to 712 ms.
@@ -32,6 +33,7 @@
 - [newcomers-dip-full-feeder](bugs/newcomers-dip-full-feeder.md): It is the price of newcomers-overload-beside-lost-link.
 - [newcomers-overshoot-dispatch](bugs/newcomers-overshoot-dispatch.md): a dispatch went over 140% in 33 of 7,000 regions, to at most 164%.
 - [overload-ends-late-rarely](bugs/overload-ends-late-rarely.md): an overload is to end 2 s after the loads show it.
+- [real-day-judged-on-one-copy](bugs/real-day-judged-on-one-copy.md): It has no test, and no fix was tried.
 - [restarting-relays-revert-devices](bugs/restarting-relays-revert-devices.md): each of two relays crashes every 2.4 s, in turn.
 - [resting-members-slow-steps](bugs/resting-members-slow-steps.md): while most of a large region's members rest, four hard cases take longer to a command than their tests once allowed.
 - [returned-uplink-reverts-devices](bugs/returned-uplink-reverts-devices.md): a feeder's uplink fails for 42 s, while commands still reach it, and returns during a ramp.
@@ -51,6 +53,7 @@
 - [stream-without-id-misses-long-absence](bugs/stream-without-id-misses-long-absence.md): The manual then listed it as a limit, where 0.6.0 had promised that a client which reconnects misses nothing.
 - [tenfold-devices-stall-gateway](bugs/tenfold-devices-stall-gateway.md): The gateways no longer stand still, but they don't catch up.
 - [tentative-enrolment-stays-stale](bugs/tentative-enrolment-stays-stale.md): Release 0.6.0 has it too, and the manual then listed it as a limit.
+- [three-deaths-leave-backlog](bugs/three-deaths-leave-backlog.md): It has no test, and no fix was tried.
 - [wide-damage-names-false-loss](bugs/wide-damage-names-false-loss.md): a power cut damages several bytes of a block in each of a feeder's logs, and ruins both running indexes.
 - [window-late-between-two-aggregators](bugs/window-late-between-two-aggregators.md): 0.5.0 has it too, in the same windows.
 - [worst-day-collapses](bugs/worst-day-collapses.md): The loads that were found to feed themselves are mended, and busy gateways still drain too slowly.
